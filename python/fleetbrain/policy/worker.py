@@ -56,6 +56,7 @@ class Worker:
         self.success_duration_s = 0.0  # Of the last call that returned.
         self.failure_duration_s = 0.0  # Of this batch's last call that raised.
         self.has_run_example = False  # In this batch.
+        self.is_example_overdue = False  # The last batch needed it, and had no time left.
         self.batch_error = ""  # This batch's last exception.
         self.checked_error = ""  # The last exception after which the example succeeded.
         self.checked_error_expiry_time = -math.inf
@@ -95,17 +96,21 @@ class Worker:
         self.has_example_chunk = chunks[0] is not None
         self.last_success_time = time.monotonic()
 
-    def has_time_for_call(self, timeout_share: float) -> bool:
-        end_time = time.monotonic() + max(self.success_duration_s, self.failure_duration_s)
+    def has_time_for_call(self, duration_s: float, timeout_share: float) -> bool:
+        end_time = time.monotonic() + duration_s
         return end_time - self.batch_start_time <= self.batch_timeout_s * timeout_share
 
     def check_example(self) -> None:
         """Runs the example at most once for each batch."""
         is_checked = (self.batch_error == self.checked_error
                       and time.monotonic() < self.checked_error_expiry_time)
+        self.is_example_overdue = False
         if self.has_run_example or is_checked:
             return
-        if self.has_time_for_call(MAX_EXAMPLE_TIMEOUT_SHARE):
+        # An example that fails ends the worker, so only the time of a success must fit.
+        self.is_example_overdue = not self.has_time_for_call(self.success_duration_s,
+                                                             MAX_EXAMPLE_TIMEOUT_SHARE)
+        if not self.is_example_overdue:
             self.has_run_example = True
             self.run_example(1)
             if self.batch_error:
@@ -121,6 +126,8 @@ class Worker:
         self.batch_start_time = time.monotonic()
         self.failure_duration_s = 0.0
         self.has_run_example = False
+        if self.is_example_overdue:
+            self.check_example()
         self.batch_error = ""
         chunks = self.bisect_batch(requests, data)
         if any(chunk.description for chunk in chunks):
@@ -154,7 +161,8 @@ class Worker:
         middle = len(requests) // 2
         chunks = []
         for part in (requests[:middle], requests[middle:]):
-            if self.has_time_for_call(MAX_RERUN_TIMEOUT_SHARE):
+            if self.has_time_for_call(max(self.success_duration_s, self.failure_duration_s),
+                                      MAX_RERUN_TIMEOUT_SHARE):
                 chunks += self.bisect_batch(part, data)
             else:
                 self.check_example()

@@ -145,6 +145,12 @@ TEST_F(PythonPolicyTest, RerunsEndBeforeTheBatchTimeout) {
   EXPECT_EQ(std::ranges::count_if(policy->get_input_faults(), &InputFault::has_raised), 64);
 }
 
+TEST_F(PythonPolicyTest, BrokenPolicyFailsAlthoughItsExceptionTakesHalfOfTheTimeout) {
+  create_policy(make_command("slow_raise"), /*batch_timeout=*/4500ms);
+  ASSERT_EQ(get_error(policy->warm_up()), "");
+  EXPECT_NE(run_batch({"break"}), "");
+}
+
 TEST_F(PythonPolicyTest, RepeatedCallGetsTheOriginalInput) {
   create_policy(make_command("in_place"));
   ASSERT_EQ(get_error(policy->warm_up()), "");

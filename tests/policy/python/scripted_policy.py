@@ -47,6 +47,7 @@ class ScriptedPolicy:
         self.has_diverged |= action == "diverge"
         action = "nan" if self.has_diverged else action
         if self.is_broken or action == "raise":
+            time.sleep(2 if "slow_raise" in sys.argv else 0)
             raise RuntimeError("out of accelerator memory")
         if action == "describe":
             return self.describe_observation(entry)
