@@ -214,6 +214,32 @@ TEST(TaskLevelerTest, GivesFreeCapacityToThePinnedTaskThatHasWaitedLongest) {
   EXPECT_TRUE(leveler.has_task_capacity(now, owner, shared));
 }
 
+TEST(TaskLevelerTest, GivesFreeCapacityToEachLabelSetInTurn) {
+  const BrainTime now{1s};
+  BrainView owner{.report = proto::LoadReport(), .report_time = now};
+  owner.report->set_capacity_hz(9);
+  owner.report->set_min_rate_hz(5);
+  owner.report->set_task_robot_count(1);  // Of at most 1.
+  owner.report->set_robot_count(4);
+  owner.report->set_site_robot_count(4);
+  const auto make_candidate = [](std::uint32_t robot_id, std::string_view task_labels) {
+    return TaskCandidate{
+        .robot_id = RobotId{robot_id}, .shared_task_count = 9, .task_labels = task_labels};
+  };
+  TaskLeveler leveler;
+  EXPECT_FALSE(leveler.has_task_capacity(now, owner, make_candidate(0, "north")));
+  EXPECT_FALSE(leveler.has_task_capacity(now, owner, make_candidate(1, "south")));
+  owner.report->set_task_robot_count(0);
+  EXPECT_FALSE(leveler.has_task_capacity(now, owner, make_candidate(1, "south")));
+  EXPECT_FALSE(leveler.has_task_capacity(now, owner, make_candidate(2, "")));
+  EXPECT_TRUE(leveler.has_task_capacity(now, owner, make_candidate(3, "north")));
+
+  leveler.record_claim(now, owner, RobotId{3}, "north");
+  owner.activation_times.clear();
+  EXPECT_FALSE(leveler.has_task_capacity(now, owner, make_candidate(0, "north")));
+  EXPECT_TRUE(leveler.has_task_capacity(now, owner, make_candidate(1, "south")));
+}
+
 TEST(TaskLevelerTest, LimitsAWaveOfHeldRobotsToTheCapacityThatIsKnown) {
   const BrainTime now{1s};
   const struct {

@@ -115,7 +115,9 @@ void TaskDispatcher::plan_claim(BrainTime now, double link_pressure,
     ++pending_claim_counts_[claimed_labels_[robot_id] = candidate.task_labels];
   }
   sync.idle_time.reset();
-  leveler_.record_claim(now, *owner, robot_id);
+  leveler_.record_claim(
+      now, *owner, robot_id,
+      candidate.has_pinned_task ? std::string_view() : retry_candidate.task_labels);
   operation.set_claims_task(true);
 }
 

@@ -103,12 +103,14 @@ bool TaskLeveler::request_slot(BrainTime now, const BrainView& owner,
                                const TaskCandidate& candidate) {
   std::vector<Reservation>& queue = reservations_[owner.id];
   std::erase_if(queue, [&](const Reservation& entry) { return entry.expiry_time <= now; });
-  const auto entry = std::ranges::find(queue, candidate.robot_id, &Reservation::robot_id);
+  const Reservation::Key key = candidate.has_pinned_task ? Reservation::Key(candidate.robot_id)
+                                                         : std::string(candidate.task_labels);
+  const auto entry = std::ranges::find(queue, key, &Reservation::key);
   const bool has_capacity = has_free_slot(now, owner, candidate, entry - queue.begin());
-  if (!has_capacity && candidate.has_pinned_task) {
+  if (!has_capacity && (candidate.has_pinned_task || !candidate.task_labels.empty())) {
     const BrainTime expiry_time = now + 2 * kSyncInterval;
     if (entry == queue.end()) {
-      queue.push_back({candidate.robot_id, expiry_time});
+      queue.push_back({key, expiry_time});
     } else {
       entry->expiry_time = expiry_time;
     }
@@ -197,11 +199,14 @@ bool TaskLeveler::select_shed_candidate(BrainTime now, const BrainView& owner,
   return true;
 }
 
-void TaskLeveler::record_claim(BrainTime now, BrainView& owner, RobotId robot_id) {
+void TaskLeveler::record_claim(BrainTime now, BrainView& owner, RobotId robot_id,
+                               std::string_view task_labels) {
   wake_ups_.erase(robot_id);
   layout_request_expiry_times_.erase(robot_id);
-  std::erase_if(reservations_[owner.id],
-                [&](const Reservation& entry) { return entry.robot_id == robot_id; });
+  std::erase_if(reservations_[owner.id], [&](const Reservation& entry) {
+    return entry.key == Reservation::Key(robot_id) ||
+           entry.key == Reservation::Key(std::string(task_labels));
+  });
   owner.activation_times.push_back(now);
 }
 

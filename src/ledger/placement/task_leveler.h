@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 #include <string_view>
+#include <variant>
 #include <vector>
 
 #include "ledger/placement/pool_view.h"
@@ -47,7 +48,9 @@ class TaskLeveler {
   bool select_candidate(BrainTime now, const BrainView& owner, const TaskCandidate& candidate);
   // For a candidate that `owner` has shed: true if it should regain cloud control for a task.
   bool select_shed_candidate(BrainTime now, const BrainView& owner, const TaskCandidate& candidate);
-  void record_claim(BrainTime now, BrainView& owner, RobotId robot_id);
+  // `task_labels` are those of the shared task that the robot claims.
+  void record_claim(BrainTime now, BrainView& owner, RobotId robot_id,
+                    std::string_view task_labels = {});
   // Sets reply.waiting_robot_ids.
   void list_waiting_robots(BrainTime now, const proto::LoadReport& report,
                            proto::LoadReportReply& reply) const;
@@ -64,15 +67,17 @@ class TaskLeveler {
     std::string labels;
   };
   struct Reservation {
-    RobotId robot_id;
+    // The robot of a pinned task, or the labels of a shared one.
+    using Key = std::variant<RobotId, std::string>;
+    Key key;
     BrainTime expiry_time;
   };
 
   [[nodiscard]] bool has_served_candidate(BrainTime now, const TaskCandidate& candidate) const;
   // For a candidate whose layout `owner` has excluded: true if a task needs a change of layouts.
   bool request_layout_change(BrainTime now, const BrainView& owner, const TaskCandidate& candidate);
-  // A refused pinned task reserves the next free slot, because the robot that frees a slot would
-  // take it again.
+  // A refused task with a pin or labels reserves the next free slot, because the robot that frees
+  // a slot would take it again.
   bool request_slot(BrainTime now, const BrainView& owner, const TaskCandidate& candidate);
   // `reserved_count` slots belong to other robots.
   [[nodiscard]] bool has_free_slot(BrainTime now, const BrainView& owner,
