@@ -17,4 +17,5 @@ holds one. The robot then waits for the owner's next reply, unless the owner is 
 **Cost.** After a move to such a brain, a moving arm follows its previous plan for up to half a horizon.
 
 **Still open.** An idle standby that has served robots before runs calibrations. If it has one worker and the horizon holds fewer
-than three batches, a request that waits behind one is late.
+than three batches, a request that waits behind one is late: `CoverageKnownIssueTest.MoveToACalibratingBrainStopsTheArm`. No fix was tried.
+A running call cannot be cancelled, so the robot would have to delay its move until the calibration has ended.

@@ -13,8 +13,8 @@ That alone left arms in fallback for up to 31% of the time, and the case missed 
 - A request that is sent during its predecessor's batch states the coverage without that chunk, so it looked urgent. Its layout ran
   twice in a row, and the other one expired. Now no robot is computed twice while a request of another layout waits.
 - Such a request also aged for a whole cycle, because a queued robot got no invitation, and the robot then stayed in that phase.
-  That is still open.
+  On a brain with several layouts it is now invited again.
 
-**Cost.** An estimate that drifts around the limit can shed and readmit a layout, at most once a second.
+**Cost.** An estimate that drifts around the limit can shed and readmit a layout, at most once a second. With several layouts, an arm can send one more request for each chunk.
 
-**Tests.** The case `layout_stays_shed_after_slowdown`, and `CoverageTest.LayoutThatBarelyFits*`.
+**Tests.** The case `layout_stays_shed_after_slowdown`, and `CoverageTest.LayoutThatBarelyFits*` and `RobotThatHasMissed*`.

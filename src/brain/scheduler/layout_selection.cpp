@@ -19,6 +19,17 @@ constexpr Duration kTurnDuration = 5s;
 constexpr Duration kClaimTimeout = 2s;
 // From is_changing until every task that a ledger had assigned before shows in a request.
 constexpr Duration kChangeDelay = 1s;
+// A running task may never end, as that of an interrupted arm. A change therefore stops assignments
+// for its first kFirstChangeTimeout, and then for the last kLaterChangeTimeout of each
+// kChangeRetryPeriod. It starts anew once no layout has waited for kLaterChangeTimeout.
+constexpr Duration kFirstChangeTimeout = 15s;
+constexpr Duration kLaterChangeTimeout = 60s;
+constexpr Duration kChangeRetryPeriod = 300s;
+
+bool stops_assignments(Duration change_duration) {
+  return change_duration < kFirstChangeTimeout ||
+         change_duration % kChangeRetryPeriod >= kChangeRetryPeriod - kLaterChangeTimeout;
+}
 
 struct Layout {
   std::size_t hash = 0;
@@ -100,9 +111,9 @@ bool LayoutSelection::would_exclude(const RobotService& robot) const {
          std::ranges::count(selected_hashes, robot.demand.layout_hash) == 0;
 }
 
-LayoutSelection select_layouts(BrainTime now, const std::vector<RobotService*>& robots,
-                               const WorkerPool& workers, std::size_t worker_count,
-                               Duration max_cycle_time) {
+LayoutSelection select_layouts(BrainTime now, const LayoutSelection& previous,
+                               const std::vector<RobotService*>& robots, const WorkerPool& workers,
+                               std::size_t worker_count, Duration max_cycle_time) {
   std::vector<Layout> layouts = group_by_layout(now, robots);
   BrainTime turn_end_time = BrainTime::min();
   for (const Layout& layout : layouts) {
@@ -138,7 +149,15 @@ LayoutSelection select_layouts(BrainTime now, const std::vector<RobotService*>& 
     has_waiting_layout |= layout.is_waiting();
     layout.store_selection(now, is_selected, fits);
   }
-  selection.is_changing = has_waiting_layout && now >= turn_end_time;
+  if (now >= turn_end_time && now < previous.last_wait_time + kLaterChangeTimeout) {
+    selection.change_start_time = previous.change_start_time;
+    selection.last_wait_time = previous.last_wait_time;
+  }
+  if (now >= turn_end_time && has_waiting_layout) {
+    selection.change_start_time = selection.change_start_time.value_or(now);
+    selection.last_wait_time = now;
+    selection.is_changing = stops_assignments(now - *selection.change_start_time);
+  }
   selection.is_full = selection.selected_hashes.size() >= worker_count &&
                       total_time + cost_model.predict_likely_time(1) > max_total_time;
   return selection;

@@ -112,9 +112,11 @@ std::optional<RequestContext> RequestIntake::authorize_request(BrainTime now,
     return std::nullopt;
   }
   // A restarted program can send other tensors.
-  if (get_boot_count(request_context.sequence) != get_boot_count(robot.last_sequence) &&
-      robot.input_check == InputCheck::kPassed) {
-    robot.input_check = InputCheck::kUnchecked;
+  if (get_boot_count(request_context.sequence) != get_boot_count(robot.last_sequence)) {
+    robot.service.layout.task_hash.reset();
+    if (robot.input_check == InputCheck::kPassed) {
+      robot.input_check = InputCheck::kUnchecked;
+    }
   }
   robot.last_sequence = request_context.sequence;
   return request_context;

@@ -214,9 +214,13 @@ void RequestPlanner::collect_candidates(BrainTime now) {
   candidates_.clear();
   for (RobotService* robot : admission_.get_served_robots()) {
     RobotTiming& timing = robot->timing;
+    // A request that was sent during its predecessor's batch would age for a cycle of the layouts.
+    const RequestContext* queued = queue_.find_request(robot->key);
+    const bool needs_request = queued == nullptr || (admission_.get_layout_count() > 1 &&
+                                                     queued->arrival_time < timing.finish_time);
     // A robot that has ignored two invitations sends by itself once it can.
     if (!robot->demand.is_held && timing.due_time != BrainTime::min() &&
-        timing.invitation_count < 2 && !queue_.contains_robot(robot->key) &&
+        timing.invitation_count < 2 && needs_request &&
         !admission_.get_rates().is_link_limited(*robot)) {
       timing.ready_time = std::max(timing.finish_time, now + get_lead_time(*robot));
       candidates_.push_back(robot);

@@ -1,5 +1,6 @@
 // A brain either keeps a robot covered, or sheds it.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <ranges>
@@ -112,6 +113,19 @@ TEST_F(CoverageTest, LayoutChangeEndsWhenNoTaskWaits) {
   EXPECT_FALSE(get_load_report().is_changing_layouts());
 }
 
+TEST_F(CoverageTest, TaskThatNeverEndsStopsAssignmentsForABoundedTime) {
+  start_conflicting_layouts();
+  robots[0].has_task = true;
+  run_for(5s);
+  const std::uint32_t robot_id = robots[3].identity.robot_id.value;
+  EXPECT_TRUE(report_waiting_task(robot_id, 14s).is_changing_layouts());
+  EXPECT_FALSE(report_waiting_task(robot_id, 3s).is_changing_layouts());
+  run_for(5s);
+  EXPECT_FALSE(report_waiting_task(robot_id, 2s).is_changing_layouts());
+  EXPECT_TRUE(report_waiting_task(robot_id, 220s).is_changing_layouts());
+  EXPECT_FALSE(report_waiting_task(robot_id, 60s).is_changing_layouts());
+}
+
 TEST_F(CoverageTest, HeldRobotIsReportedWithTheLayoutOfItsNewestTask) {
   update_config({}, /*max_batch=*/8, IdleMode::kHold);
   start_conflicting_layouts();
@@ -124,6 +138,13 @@ TEST_F(CoverageTest, HeldRobotIsReportedWithTheLayoutOfItsNewestTask) {
   ASSERT_EQ(core->get_status(now).held_robot_count, 1);
   EXPECT_EQ(core->get_status(now).shed_robot_count, 0);
   EXPECT_EQ(get_load_report().excluded_robot_ids_size(), 1);
+
+  // A restarted program can send other tensors.
+  robots[3].boot_count = BootCount{4};
+  robots[3].tensor_size = 0;
+  run_for(5s);
+  ASSERT_EQ(core->get_status(now).held_robot_count, 1);
+  EXPECT_EQ(get_load_report().excluded_robot_ids_size(), 0);
 }
 
 TEST_F(CoverageTest, OffersNoCapacityToARobotWhoseLayoutItWouldExcludeAgain) {
@@ -155,6 +176,23 @@ TEST_F(CoverageTest, LayoutThatBarelyFitsReturnsAfterASlowdown) {
   run_for(2s);
   EXPECT_EQ(core->get_status(now).shed_robot_count, 0);
   EXPECT_EQ(expect_covered_or_shed(), 4);
+}
+
+TEST_F(CoverageTest, RobotThatHasMissedItsLayoutsBatchRegainsItsCoverage) {
+  batch_base = 186ms;
+  per_robot = 0ms;
+  start_robots(4);
+  run_for(20s);
+  robots[2].tensor_size = robots[3].tensor_size = 2;
+  for (Duration outage = 200ms; outage < 1s; outage += 70ms) {
+    robots[0].receives_invitations = false;
+    run_for(outage);
+    robots[0].receives_invitations = true;
+    run_for(2s);
+    reset_counts();
+    run_for(2s);
+    EXPECT_EQ(robots[0].uncovered_time, 0s) << outage / 1ms;
+  }
 }
 
 TEST_F(CoverageTest, LayoutOfARefusedRobotExcludesNoOther) {
@@ -230,6 +268,36 @@ TEST_F(CoverageTest, ProvenCapacityIsThatOfTheBatchSizesThatHaveRun) {
   run_for(3s);
   EXPECT_NEAR(core->get_status(now).proven_capacity_hz, 50, 1);
   EXPECT_GT(core->get_status(now).capacity_hz, 100);
+}
+
+class CoverageKnownIssueTest : public CoverageTest {};
+
+// See journal/bug_interrupted_arm_stops_all_tasks.md.
+TEST_F(CoverageKnownIssueTest, TaskThatNeverEndsStarvesAnotherLayout) {
+  start_conflicting_layouts();
+  robots[0].has_task = true;
+  run_for(5s);
+  reset_counts();
+  report_waiting_task(robots[3].identity.robot_id.value, 320s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(robots[3].chunk_count, 0) << "starved", "starved");
+}
+
+// See journal/bug_drain_stops_slow_policy_arm.md.
+TEST_F(CoverageKnownIssueTest, MoveToACalibratingBrainStopsTheArm) {
+  batch_base = 300ms;
+  start_robots(1);
+  run_for(3s);
+  robots[0].is_running = false;
+  run_for(3s);
+  for (const std::size_t batch_count = batch_sizes.size(); batch_sizes.size() == batch_count;) {
+    run_for(10ms);
+  }
+  Robot& robot = add_robot();
+  robot.coverage_end = now + 450ms;
+  send_message(robot, make_request(robot));
+  run_for(700ms);
+  ASSERT_EQ(robot.chunk_count, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(robot.uncovered_time, 0s) << "stopped", "stopped");
 }
 
 }  // namespace
