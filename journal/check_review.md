@@ -103,3 +103,6 @@ The reviewer (a model) wrote neither change.
 | d0973d4 does not check for skipped picks if a reset follows the consumer's last page | **Weak,** in runs with purges only: that consumer may have been refused with 400, and nothing checks the refusal |
 | d0973d4: a refused resolution no longer explains a pick | Stricter |
 | `guarantees.md` since 0.3.0 | No promise is narrower. It drops the two faults of P3, names more evidence against old disks, and names the two uses of the wall clock that it had omitted |
+| 73bb11d6: the simulated consumer reads again from 0 when a 400 says so, and skips the picks that it has processed | Accepted. It is the documented procedure, and the consumer is now checked after the refusal too. Nothing checks that the refusal was necessary |
+| 73bb11d6: a final read that shows the earlier task of a reused id counts as missing for the later one | Stricter: the earlier task's `picked` could pass for the later one's |
+| A wider excuse in the event feed's check, for a purge that a restore has erased | Not made. The two findings that it would remove stay visible |
