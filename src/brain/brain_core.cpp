@@ -28,6 +28,16 @@ class BrainCore::Implementation {
         next_report_time(now),
         next_sweep_time(now),
         last_event_time(now) {
+    update_sites(config);
+  }
+
+  // A grant does not expire, so the robots of a removed site would otherwise stay served.
+  void update_sites(const ClusterConfig& config) {
+    std::set<SiteId> site_ids;
+    for (const SiteConfig& site : config.sites) {
+      site_ids.insert(site.id);
+    }
+    robots.set_site_ids(std::move(site_ids));
     ledger_link.update_config(config);
   }
 
@@ -197,7 +207,7 @@ void BrainCore::update_config(BrainTime now, const std::shared_ptr<const Cluster
   core.detect_pause(now);
   core.horizon = config->control.horizon;
   core.scheduler.update_config(*config);
-  core.ledger_link.update_config(*config);
+  core.update_sites(*config);
 }
 
 void BrainCore::set_draining(BrainTime now, bool is_draining) {

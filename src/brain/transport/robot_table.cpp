@@ -11,7 +11,8 @@ constexpr Duration kEntryLifetime = 60s;
 }  // namespace
 
 bool RobotTable::is_obsolete(const RobotIdentity& identity, const RobotEntry* robot) const {
-  if (robot != nullptr && identity.key_generation < robot->identity.key_generation) {
+  if ((site_ids_ && !site_ids_->contains(identity.site_id)) ||
+      (robot != nullptr && identity.key_generation < robot->identity.key_generation)) {
     return true;
   }
   const auto entry = min_key_generations_.find(make_robot_key(identity.site_id, identity.robot_id));

@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 
 #include "brain/brain_status.h"
@@ -44,6 +45,8 @@ class RobotTable {
   void copy_revocations(const RobotTable& other) {
     min_key_generations_ = other.min_key_generations_;
   }
+  // From now on, the packets of any other site's robots are rejected.
+  void set_site_ids(std::set<SiteId> site_ids) { site_ids_ = std::move(site_ids); }
   // Erases the entries of robots that have been absent for a long time.
   void erase_idle_robots(BrainTime now);
 
@@ -79,6 +82,7 @@ class RobotTable {
   // Oldest first. An entry may belong to a message that has been sent.
   std::deque<std::pair<BrainTime, RobotKey>> deferral_deadlines_;
   std::map<RobotKey, std::uint32_t> min_key_generations_;
+  std::optional<std::set<SiteId>> site_ids_;
   std::uint64_t rejected_packet_count_ = 0;
   VersionMismatches version_mismatches_;
 };

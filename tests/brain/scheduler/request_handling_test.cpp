@@ -235,6 +235,15 @@ TEST_P(RequestHandlingTest, DoesNotMistakeOwnPauseForHungWorker) {
   EXPECT_TRUE(send_probe(robot).can_serve());
 }
 
+TEST_P(RequestHandlingTest, RejectsARobotWhoseSiteIsNotConfigured) {
+  Robot& other = add_robot(SiteId{7});
+  send_message(other, make_request(other));
+  run_for(100ms);
+  EXPECT_TRUE(other.replies.empty());
+  EXPECT_EQ(core->get_status(now).robot_count, 0);
+  EXPECT_EQ(core->get_status(now).counters.rejected_packet_count, 1);
+}
+
 TEST_P(RequestHandlingTest, ServesWhileDrainingAndRequiresHandover) {
   core->set_draining(now, true);
   send_message(robot, make_request(robot));
