@@ -169,7 +169,9 @@ void FaultIsolation::handle_finished_batch(BrainTime now, const WorkerBatch& bat
                           {batch.duration, fault->message, /*has_raised=*/true});
     } else if (batch.is_too_slow) {
       handle_slow_input(now, batch, request_context);
-    } else if (entry != records_.end() && !(batch.was_paused && batch.is_overdue)) {
+    } else if (entry != records_.end() && !batch.exceeds_limit &&
+               !(batch.was_paused && batch.is_overdue)) {
+      // A pause or a slowdown can explain a long batch, but does not show that its input is fast.
       handle_harmless_input(now, batch, request_context, entry->second);
     }
   }

@@ -215,6 +215,20 @@ TEST_P(FaultIsolationTest, RobotThatLeavesATimelyBatchNeedsNoTrial) {
   EXPECT_EQ(send_probe(robot).trial_count(), 1);
 }
 
+TEST_P(FaultIsolationTest, TrialThatAPauseMakesUnusableClearsNoRobot) {
+  Robot& robot = add_robot();
+  robot.effect = kSlow;
+  proto::UplinkMessage message = make_request(robot);
+  message.mutable_chunk_request()->set_trial_count(1);
+  send_message(robot, message);
+  run_for(30ms);
+  ASSERT_EQ(effect_count, 1);
+  now += 2s;
+  run_for(100ms);
+  ASSERT_TRUE(robot.replies.back().has_go_local());
+  EXPECT_EQ(send_probe(robot).trial_count(), 1);
+}
+
 TEST_P(FaultIsolationTest, FailedWarmUpEndsTheQuarantineOnEveryBrain) {
   start_fleet().effect = kCrash;
   run_for(1700ms);
