@@ -13,6 +13,9 @@
 namespace fleetbrain {
 namespace {
 
+// A timer that is this late shows a pause of the process, and not the host's scheduling.
+constexpr Duration kMinPauseTime = 50ms;
+
 // Chunks wait for less than the horizon; the constant covers the running chunk, its predecessor
 // and extra requests.
 std::size_t get_chunk_slot_count(const RobotOptions& options) {
@@ -73,6 +76,19 @@ struct RobotCore::Implementation {
     }
   }
 
+  [[nodiscard]] RobotTime get_next_deadline() const {
+    return std::min({chunks.get_next_deadline(), leases.get_next_deadline(),
+                     journal.get_next_deadline(), ledger.get_next_deadline(),
+                     message_sender.get_next_deadline()});
+  }
+
+  void detect_pause(RobotTime now) {
+    if (now - kMinPauseTime > std::exchange(call_time, now) &&
+        now - kMinPauseTime > get_next_deadline()) {
+      message_sender.record_pause(now);
+    }
+  }
+
   void run_due_work(RobotTime now) {
     chunks.handle_timeout(now);
     if (leases.send_due_probes(now, chunks.get_round_trip(), chunks.get_awaited_sequence()) &&
@@ -95,6 +111,7 @@ struct RobotCore::Implementation {
   GripRecorder grips;
   ChunkSession chunks;
   LedgerSession ledger;
+  RobotTime call_time = RobotTime::max();  // Of the newest datagram or timeout.
 };
 
 RobotCore::RobotCore(std::shared_ptr<const RobotOptions> options,
@@ -180,6 +197,7 @@ void RobotCore::prefetch_state() const {
 
 void RobotCore::handle_datagram(RobotTime now, const Endpoint& source, std::string_view packet) {
   Implementation& core = *implementation_;
+  core.detect_pause(now);
   proto::DownlinkMessage message;
   const auto status = core.message_sender.receive_packet(now, source, packet, message);
   if (status == Channel::ReceiveStatus::kRejected) {
@@ -197,6 +215,7 @@ void RobotCore::handle_datagram(RobotTime now, const Endpoint& source, std::stri
 }
 
 void RobotCore::handle_timeout(RobotTime now) {
+  implementation_->detect_pause(now);
   implementation_->read_tick_events();
   implementation_->run_due_work(now);
 }
@@ -223,12 +242,7 @@ bool RobotCore::has_permit() const {
   return implementation_->attempts.get_permitted_attempt() != AttemptNumber{};
 }
 
-RobotTime RobotCore::get_next_deadline() const {
-  const Implementation& core = *implementation_;
-  return std::min({core.chunks.get_next_deadline(), core.leases.get_next_deadline(),
-                   core.journal.get_next_deadline(), core.ledger.get_next_deadline(),
-                   core.message_sender.get_next_deadline()});
-}
+RobotTime RobotCore::get_next_deadline() const { return implementation_->get_next_deadline(); }
 
 void RobotCore::add_tick_status(RobotStatus& status) const {
   fleetbrain::add_tick_status(implementation_->shared, implementation_->options->joints, status);

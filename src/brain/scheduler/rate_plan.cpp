@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "protocol/recovery_limit.h"
+
 namespace fleetbrain {
 namespace {
 
@@ -23,9 +25,12 @@ double find_highest_rate(double low_hz, double high_hz, const auto& fits) {
 }  // namespace
 
 // A quarter of the horizon outlasts most roaming gaps. Shedding for more than half of it would cost
-// more fallback than failures do.
+// more fallback than failures do. P4's limit can count from the previous request, so a long period
+// must also leave kMaxFailoverTime of it.
 Duration compute_safe_period(Duration horizon, Duration delay) {
-  return horizon - std::clamp(scale_duration(delay, kReservedDelayCount), horizon / 4, horizon / 2);
+  const Duration reserved_time = std::max(scale_duration(delay, kReservedDelayCount),
+                                          horizon - kRecoveryTimeLimit + kMaxFailoverTime);
+  return horizon - std::clamp(reserved_time, horizon / 4, horizon / 2);
 }
 
 RequestRates compute_min_rates(const ControlConfig& control, const CoverageTimes& times) {

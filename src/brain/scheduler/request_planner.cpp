@@ -1,5 +1,7 @@
 #include "brain/scheduler/request_planner.h"
 
+#include "protocol/recovery_limit.h"
+
 namespace fleetbrain {
 namespace {
 
@@ -77,7 +79,12 @@ Duration RequestPlanner::get_period(const RobotService& robot) const {
       rate_hz >= admission_.get_rates().held_hz && !control.min_idle_rate_hz
           ? compute_safe_period(horizon, planned_hold_time_ + robot.demand.margin)
           : std::max(horizon - planned_hold_time_ - robot.demand.round_trip, horizon / 2);
-  return std::min(from_seconds(1 / rate_hz), std::max(max_period, get_nominal_period(robot)));
+  // P4's limit can count from the previous request. A held chunk costs no computation, so its
+  // period leaves time for a failover and two more turnarounds.
+  const Duration max_held_period = std::max(
+      kRecoveryTimeLimit - 5 * (planned_hold_time_ + robot.demand.margin), kMaxFailoverTime / 2);
+  const Duration period = robot.demand.is_held ? std::min(max_period, max_held_period) : max_period;
+  return std::min(from_seconds(1 / rate_hz), std::max(period, get_nominal_period(robot)));
 }
 
 // A request that precedes the reply to its predecessor ages by the batch time's jitter. One that

@@ -12,8 +12,6 @@ using Reason = proto::GoLocal;
 
 // Bounds what a faulty brain can ask for.
 constexpr Duration kMaxRetryDelay = 5s;
-// Of the horizon, which two turnarounds must fit with their jitter.
-constexpr double kSlowOwnerFraction = 0.4;
 constexpr std::uint32_t kSequenceCounterLimit = 0xF000'0000;
 
 Duration clamp_nanoseconds(std::int64_t nanoseconds, Duration max_value) {
@@ -28,13 +26,14 @@ ChunkSession::ChunkSession(const SessionContext& context)
       cycle_(from_seconds(1 / context.options.rate_hz), context.options.horizon),
       publisher_(context.options, context.shared),
       encoder_(context, publisher_),
-      hold_time_(std::min(cycle_.get_period(), kRecoveryTimeLimit / 8)),
+      timing_(context.options.horizon, cycle_, publisher_, get_link()),
       active_period_(cycle_.get_period()) {}
 
 void ChunkSession::handle_timeout(RobotTime now) {
   const std::uint64_t scene_version = context_.shared.scene_version.load(std::memory_order_acquire);
   if (std::exchange(scene_version_, scene_version) != scene_version) {
     publisher_.handle_scene_change();
+    timing_.require_request(now + kMaxRecoveryStep);
     cycle_.schedule_extra_request();
   }
   if (const Activity activity = demand_.get_activity();
@@ -58,15 +57,25 @@ void ChunkSession::handle_timeout(RobotTime now) {
       cycle_.get_periodic_time() > now + get_turnaround()) {
     cycle_.schedule_extra_request();
   }
-  cycle_.set_link_limits(get_link().get_min_period(activity_),
-                         get_link().get_earliest_request_time(activity_));
+  cycle_.set_link_limits(
+      get_link().get_min_period(activity_),
+      std::min(get_link().get_earliest_request_time(activity_), timing_.get_latest_request_time()));
   while (const std::optional<RobotTime> send_time = cycle_.poll_overdue_request(now)) {
     update_detector().handle_overdue_request(now, *send_time, is_request_fragmented_);
     // A retry waits for the reply to a probe, unless that takes longer than the computation.
-    if (!is_request_fragmented_ && now >= get_failover_deadline() &&
-        now < publisher_.get_coverage_end() && get_round_trip() > hold_time_) {
+    if (!is_request_fragmented_ && now >= timing_.get_failover_deadline() &&
+        now < publisher_.get_coverage_end() && get_round_trip() > timing_.get_hold_time()) {
       schedule_retry(now);
     }
+  }
+  // The next chunk's start allows for a delay that has ended, so a new chunk would precede it.
+  if (cycle_.get_newest_sequence() == publisher_.get_newest_header().sequence &&
+      get_gap_end() > now + timing_.get_hold_time() + timing_.get_margin() + kMaxRecoveryStep / 2) {
+    cycle_.schedule_retry();
+  }
+  // A reply that has waited for a paused process is no sample, so the probes continue.
+  if (context_.leases.get_active_grant() && !get_path().has_sample()) {
+    update_detector().suspect_owner(now);
   }
   if (can_send_request() && prepare_observation(now) &&
       (now >= cycle_.get_next_request_time() ||
@@ -126,7 +135,7 @@ Result<> ChunkSession::send_request(RobotTime now) {
   ChunkHeader header{.sequence = PlanSequence{previous_sequence.value + 1},
                      .lease = grant.lease,
                      .observation_time = now,
-                     .start_time = now + path_.get_likely_round_trip(),
+                     .start_time = now + get_path().get_likely_round_trip(),
                      .expiry_time = now + options.horizon,
                      .scene_version = scene_version_,
                      .permitted_attempt = context_.attempts.get_permitted_attempt(),
@@ -137,7 +146,7 @@ Result<> ChunkSession::send_request(RobotTime now) {
   // Shared by all cores of a thread, so that a request allocates nothing and a core stays small.
   thread_local proto::UplinkMessage message;
   proto::ChunkRequest& request = *message.mutable_chunk_request();
-  encode_scheduling_fields(request);
+  encode_scheduling_fields(now, request);
   RETURN_IF_ERROR(encoder_.encode_request(
       header, snapshot, get_link().get_observation_budget(activity_), get_turnaround(), request));
   if (!context_.message_sender.send_message(
@@ -149,8 +158,9 @@ Result<> ChunkSession::send_request(RobotTime now) {
   is_request_fragmented_ = static_cast<std::size_t>(message.GetCachedSize()) >=
                            kMinMtuPacketBytes - kPacketOverheadBytes;
   ++context_.counters.request_count;
-  const RobotTime overdue_time =
-      now + choose_reply_timeout(now) + get_link().get_pacing_time(message.GetCachedSize());
+  timing_.record_request(now);
+  const RobotTime overdue_time = now + timing_.choose_reply_timeout(now, is_request_fragmented_) +
+                                 get_link().get_pacing_time(message.GetCachedSize());
   // A request without a reply supersedes an older refusal.
   if (cycle_.add_request({header, activity_, overdue_time}) > newest_replied_sequence_) {
     clear_refusal();
@@ -158,39 +168,27 @@ Result<> ChunkSession::send_request(RobotTime now) {
   return {};
 }
 
-bool ChunkSession::is_coverage_critical() const {
-  return cycle_.get_periodic_time() + get_turnaround() > get_failover_deadline();
-}
-
-// A queue can be newer than the round trips that the estimator knows.
-Duration ChunkSession::get_margin() const {
-  return std::max(get_round_trip(),
-                  path_.get_min_round_trip() + get_link().get_queueing_allowance());
-}
-
-// If the reply itself would be too late to show a loss, a probe confirms the request's arrival.
-Duration ChunkSession::choose_reply_timeout(RobotTime now) const {
-  const Duration turnaround = get_turnaround();
-  const bool can_confirm = !is_request_fragmented_ && now < publisher_.get_coverage_end();
-  const Duration confirmation_time = std::max(get_failover_deadline() - now, 2 * get_round_trip());
-  return (can_confirm && confirmation_time < turnaround / 2 ? confirmation_time : turnaround) +
-         get_margin() - get_round_trip();
-}
-
-void ChunkSession::encode_scheduling_fields(proto::ChunkRequest& request) const {
+void ChunkSession::encode_scheduling_fields(RobotTime now, proto::ChunkRequest& request) const {
   request.set_activity(demand_.encode_activity());
   request.set_omits_observation(omits_observation());
   request.set_min_period_ns(get_link().get_min_period(activity_).count());
-  const bool is_loss_costly = is_coverage_critical() || get_turnaround() > active_period_ * 5 / 4;
+  const bool is_loss_costly = timing_.is_loss_costly(activity_, active_period_);
+  // Every later chunk continues the one that restarts the chain.
+  const bool has_dropped_chunk =
+      newest_received_sequence_ > publisher_.get_newest_header().sequence;
+  const bool needs_copy =
+      is_failover_ ||
+      (!get_link().is_congested() &&
+       (timing_.is_recovery_slow(now) || (has_dropped_chunk && timing_.is_route_long())));
   request.set_extra_reply_count(
-      std::max<int>(get_link().get_copy_count(is_loss_costly) - 1, is_failover_));
+      std::max<int>(get_link().get_copy_count(is_loss_costly) - 1, needs_copy));
   const Duration round_trip =
-      std::max(path_.get_likely_round_trip(),
-               path_.get_min_round_trip() + get_link().get_queueing_allowance() / 2);
+      std::max(get_path().get_likely_round_trip(),
+               get_path().get_min_round_trip() + get_link().get_queueing_allowance() / 2);
   request.set_round_trip_ns(round_trip.count());
-  request.set_extra_margin_us(static_cast<std::uint32_t>((get_margin() - round_trip) / 1us));
-  request.set_has_dropped_chunk(newest_received_sequence_ >
-                                publisher_.get_newest_header().sequence);
+  request.set_extra_margin_us(
+      static_cast<std::uint32_t>((timing_.get_margin() - round_trip) / 1us));
+  request.set_has_dropped_chunk(has_dropped_chunk);
   request.set_is_failover(is_failover_);
   request.set_trial_count(context_.leases.get_detector().get_trial_count());
   if (!is_failover_ && request.trial_count() == 0) {
@@ -237,6 +235,7 @@ void ChunkSession::handle_chunk(RobotTime now, const proto::Chunk& message) {
     return;
   }
   start_delay_ = delay;
+  timing_.record_accepted_chunk(now, header);
   is_failover_ = false;
   cycle_.reset_backoff();
 }
@@ -280,8 +279,7 @@ void ChunkSession::handle_go_local(RobotTime now, const proto::GoLocal& message)
   is_held_ = false;
   cycle_.suspend_until(now + clamp_nanoseconds(message.retry_after_ns(), kMaxRetryDelay));
   refusal_.record_go_local(message, context_.options.joints);
-  if (reason == Reason::REASON_DEADLINE || reason == Reason::REASON_POLICY_FAILURE ||
-      message.retry_after_ns() > 0) {
+  if (reason != Reason::REASON_SHED || message.retry_after_ns() > 0) {
     schedule_retry(now);
   }
 }
@@ -289,8 +287,9 @@ void ChunkSession::handle_go_local(RobotTime now, const proto::GoLocal& message)
 bool ChunkSession::accept_schedule(RobotTime now, const PendingRequest& request,
                                    const proto::RequestSchedule& schedule) {
   const ChunkHeader& header = request.header;
+  const RobotTime send_time = header.observation_time + 1us * schedule.reply_delay_us();
   if (header.lease.epoch != context_.leases.get_active_epoch() ||
-      header.sequence < newest_replied_sequence_) {
+      header.sequence < newest_replied_sequence_ || timing_.is_overtaken(now, send_time)) {
     return false;
   }
   newest_replied_sequence_ = header.sequence;
@@ -313,42 +312,38 @@ bool ChunkSession::accept_schedule(RobotTime now, const PendingRequest& request,
     cycle_.set_schedule(header.sequence, read_period(schedule.period_ns()),
                         schedule.has_next_request_ns() ? std::optional(next_time) : std::nullopt);
   }
-  add_round_trip(now, now - header.observation_time - 1us * schedule.reply_delay_us());
-  if (schedule.expected_hold_time_ns() > 0) {
-    hold_time_ = clamp_nanoseconds(schedule.expected_hold_time_ns(), options.horizon);
-  }
+  add_round_trip(now, now - send_time);
+  timing_.record_reply(now, header.sequence, Duration{schedule.expected_hold_time_ns()});
   return true;
 }
 
-// A round trip beyond the horizon measures an outage, or a pause of a process.
 void ChunkSession::add_round_trip(RobotTime now, Duration round_trip) {
-  if (round_trip <= context_.options.horizon) {
-    path_.add_sample(now, std::max(round_trip, 0ns));
+  if (!context_.message_sender.is_reading_backlog(now)) {
+    timing_.add_round_trip(now, round_trip);
   }
 }
 
 void ChunkSession::handle_invitation(RobotTime now, const proto::Invitation& message) {
   if (Epoch{message.epoch()} == context_.leases.get_active_epoch()) {
     cycle_.accept_invitation(
-        RobotTime{Duration{message.observation_time_ns()}}, now - path_.get_min_round_trip(),
+        RobotTime{Duration{message.observation_time_ns()}}, now - get_path().get_min_round_trip(),
         message.has_request_counter() ? std::optional(message.request_counter()) : std::nullopt);
   }
 }
 
 void ChunkSession::handle_probe_reply(RobotTime now, proto::ProbeReply message) {
-  // Probes measure the link only while no reply to a request does.
-  if (const RobotTime send_time{Duration{message.send_time_ns()}};
-      message.has_send_time_ns() && send_time > probe_time_ &&
-      send_time >= now - context_.options.horizon && send_time <= now) {
-    probe_time_ = send_time;
-    if (!path_.has_sample() || now >= publisher_.get_coverage_end()) {
-      add_round_trip(now, now - send_time);
-    }
+  const RobotTime send_time{Duration{message.send_time_ns()}};
+  if (message.has_send_time_ns() && timing_.is_overtaken(now, send_time)) {
+    return;
   }
-  // A stall is a reason to leave only when waiting for another probe would make that too late.
-  const Duration poll_interval = get_turnaround() / 2;
+  if (message.has_send_time_ns() && timing_.record_probe_reply(now, send_time)) {
+    add_round_trip(now, now - send_time);
+  }
+  if (context_.leases.get_detector().is_owner_silent()) {
+    timing_.record_lost_requests(now);
+  }
   const bool is_outdated = !message.has_planned_hold_time_ms();
-  if (is_outdated || (message.is_stalled() && now + poll_interval >= get_failover_deadline())) {
+  if (is_outdated || timing_.is_stall_critical(now, message)) {
     message.set_can_serve(false);
   }
   update_detector();
@@ -359,8 +354,19 @@ void ChunkSession::handle_probe_reply(RobotTime now, proto::ProbeReply message) 
   }
   if (change != GrantManager::Change::kOwnerReplied) {
     handle_lease_change(now, change);
-  } else if (!cycle_.restart_timeout(PlanSequence{message.pending_sequence()},
-                                     now + poll_interval)) {
+    return;
+  }
+  if (message.pending_sequence() == 0 && message.trial_count() == 0) {
+    timing_.record_lost_requests(now);
+  }
+  // The owner lacks a request that the probe cannot have overtaken, so the retry need not wait.
+  if (!is_request_fragmented_) {
+    cycle_.cancel_lost_requests(
+        send_time - (get_path().get_likely_round_trip() - get_path().get_min_round_trip()),
+        PlanSequence{message.pending_sequence()});
+  }
+  if (!cycle_.restart_timeout(PlanSequence{message.pending_sequence()},
+                              now + timing_.choose_pending_timeout(now))) {
     schedule_retry(now);
   }
 }
@@ -372,7 +378,11 @@ void ChunkSession::handle_lease_change(RobotTime now, GrantManager::Change chang
   }
   context_.counters.owner_change_count += cycle_.get_newest_sequence() != PlanSequence{} ? 1 : 0;
   clear_refusal();
+  timing_.record_owner_change();
   is_failover_ = change == Change::kNewOwnerAfterFailover;
+  if (is_failover_) {
+    timing_.require_request(now);
+  }
   cycle_.cancel_timeouts(cycle_.get_newest_sequence());
   cycle_.suspend_until(now);
   cycle_.schedule_extra_request();
@@ -387,7 +397,7 @@ void ChunkSession::schedule_retry(RobotTime now) {
       cycle_.get_next_overdue_time() == RobotTime::max() &&
       (publisher_.get_newest_header().sequence != cycle_.get_newest_sequence() ||
        publisher_.get_coverage_end() <= now);
-  const bool is_urgent = cycle_.get_period() <= active_period_ || is_coverage_critical();
+  const bool is_urgent = cycle_.get_period() <= active_period_ || timing_.is_coverage_critical();
   if (has_failed && is_urgent) {
     cycle_.schedule_retry();
   }
@@ -395,16 +405,7 @@ void ChunkSession::schedule_retry(RobotTime now) {
 
 FailoverDetector& ChunkSession::update_detector() {
   FailoverDetector& detector = context_.leases.get_detector();
-  detector.set_timing(
-      {.min_round_trip = path_.get_min_round_trip(),
-       .round_trip = path_.has_sample() ? get_round_trip() : hold_time_ / 2,
-       .hold_time = hold_time_,
-       .min_round_interval = get_link().get_min_probe_interval(),
-       .failover_deadline = get_failover_deadline(),
-       .coverage_end = publisher_.get_coverage_end(),
-       .is_coverage_critical = is_coverage_critical(),
-       .max_hold_time = scale_duration(context_.options.horizon, kSlowOwnerFraction) -
-                        path_.get_min_round_trip()});
+  detector.set_timing(timing_.get_detector_timing());
   return detector;
 }
 

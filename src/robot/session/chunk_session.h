@@ -4,11 +4,11 @@
 
 #include "robot/session/chunk_publisher.h"
 #include "robot/session/demand_tracker.h"
-#include "robot/session/path_estimator.h"
 #include "robot/session/refusal_state.h"
 #include "robot/session/request_cycle.h"
 #include "robot/session/request_encoder.h"
 #include "robot/session/session_context.h"
+#include "robot/session/session_timing.h"
 
 namespace fleetbrain {
 
@@ -36,10 +36,8 @@ class ChunkSession {
   // The robot's own input, and not its link, keeps it from sending requests.
   [[nodiscard]] bool lacks_input() const { return refusal_.has_send_error() && !is_link_stalled_; }
   // High quantiles; 0 if unknown.
-  [[nodiscard]] Duration get_round_trip() const { return path_.get_safe_round_trip(); }
-  [[nodiscard]] Duration get_turnaround() const {
-    return hold_time_ + path_.get_likely_round_trip();
-  }
+  [[nodiscard]] Duration get_round_trip() const { return timing_.get_round_trip(); }
+  [[nodiscard]] Duration get_turnaround() const { return timing_.get_turnaround(); }
   // Of the newest request if it has no reply, and otherwise 0.
   [[nodiscard]] PlanSequence get_awaited_sequence() const {
     const PlanSequence sequence = cycle_.get_newest_sequence();
@@ -60,10 +58,7 @@ class ChunkSession {
  private:
   bool prepare_observation(RobotTime now);
   Result<> send_request(RobotTime now);
-  [[nodiscard]] bool is_coverage_critical() const;
-  [[nodiscard]] Duration get_margin() const;
-  [[nodiscard]] Duration choose_reply_timeout(RobotTime now) const;
-  void encode_scheduling_fields(proto::ChunkRequest& request) const;
+  void encode_scheduling_fields(RobotTime now, proto::ChunkRequest& request) const;
   void clear_refusal();
   // `reply` is a Chunk or a GoLocal.
   std::optional<PendingRequest> claim_request(const auto& reply);
@@ -77,15 +72,12 @@ class ChunkSession {
   void schedule_retry(RobotTime now);
   // The first request waits for a probe to measure the link, because the start time depends on it.
   [[nodiscard]] bool can_send_request() const {
-    return context_.leases.get_active_grant() && path_.has_sample();
+    return context_.leases.get_active_grant() && get_path().has_sample();
   }
   [[nodiscard]] bool omits_observation() const {
     return is_held_ && activity_ == Activity::kIdle && !context_.attempts.has_attempt();
   }
-  // After this time, a failover cannot prevent fallback.
-  [[nodiscard]] RobotTime get_failover_deadline() const {
-    return publisher_.get_coverage_end() - get_round_trip() - get_turnaround();
-  }
+  [[nodiscard]] const PathEstimator& get_path() const { return timing_.get_path(); }
   [[nodiscard]] const LinkController& get_link() const {
     return context_.message_sender.get_link();
   }
@@ -95,18 +87,16 @@ class ChunkSession {
   SessionContext context_;
   DemandTracker demand_;
   RequestCycle cycle_;
-  PathEstimator path_;
   ChunkPublisher publisher_;
   RequestEncoder encoder_;
   RefusalState refusal_;
-  Duration hold_time_;  // That the owner has announced.
+  SessionTiming timing_;
   Duration active_period_;
   Duration start_delay_{};
   PlanSequence newest_replied_sequence_;
   PlanSequence newest_received_sequence_;  // Of a chunk, accepted or not.
   RobotTime newest_reply_time_;
-  RobotTime probe_time_ = RobotTime::min();  // Of the newest probe with a reply.
-  Activity activity_ = Activity::kIdle;      // As last seen.
+  Activity activity_ = Activity::kIdle;  // As last seen.
   AttemptNumber attempt_;
   // The start of this tick shows that the loop has completed the cycle that delivered the task.
   std::uint64_t task_tick_count_ = 0;

@@ -27,12 +27,10 @@ constexpr double kBackoffFraction = 0.1;
 constexpr float kFailingOwnerLoad = 1.5;
 // A robot leaves a slow owner for a standby with at most this fraction of its hold time.
 constexpr double kMaxHoldTimeRatio = 0.6;
-// The shortest wait for a round while the owner serves.
-constexpr Duration kSlowRoundInterval = kRecoveryTimeLimit / 8;
 
 static_assert(kMinRoundInterval <= kMaxInitialRoundInterval &&
               kMaxInitialRoundInterval <= kMaxRoundInterval &&
-              kMaxRoundInterval <= kSlowRoundInterval);
+              kMaxRoundInterval <= kMaxRecoveryStep);
 
 }  // namespace
 
@@ -61,14 +59,14 @@ void FailoverDetector::reset_standby() {
 }
 
 void FailoverDetector::suspect_owner(RobotTime now) {
-  if (!should_probe_owner()) {
+  if (!is_owner_suspected()) {
     enter_state(now, kSuspected);
   }
 }
 
 void FailoverDetector::handle_overdue_request(RobotTime now, RobotTime send_time,
                                               bool is_fragmented) {
-  if (!should_probe_owner()) {
+  if (!is_owner_suspected()) {
     enter_state(now, kSuspected);
     service_.is_loss_suspected = !is_fragmented && send_time >= service_.outage_end_time;
   }
@@ -136,16 +134,30 @@ Duration FailoverDetector::get_round_interval() const {
                     initial_interval, kMaxRoundInterval);
 }
 
+// Link control slows the probes in an outage, whose end the requests show. If the owner has failed
+// meanwhile, only the standby can. Its extra probes start when the reference probes end.
+std::uint32_t FailoverDetector::get_standby_round_count() const {
+  const bool is_outage = is_owner_silent() && is_standby_silent() &&
+                         get_round_interval() == kMaxRoundInterval &&
+                         timing_.min_round_interval > 2 * kMaxRoundInterval;
+  return is_outage && timing_.has_spare_airtime ? 3 : 1;
+}
+
+bool FailoverDetector::should_probe_owner() const {
+  return is_owner_suspected() && round_ % get_standby_round_count() == 0;
+}
+
 RobotTime FailoverDetector::get_next_round_time() const {
   if (state_ == kServed) {
     // At a low rate, requests alone would detect a failure too late for P4. After the detection,
     // one start delay each is left for the failover, the next chunk and a scene change.
     const Duration timeout = std::max(
-        kRecoveryTimeLimit - 3 * (timing_.hold_time + timing_.round_trip), kSlowRoundInterval);
+        kRecoveryTimeLimit - 3 * (timing_.hold_time + timing_.round_trip), kMaxRecoveryStep);
     return service_.reply_time ? *service_.reply_time + timeout : RobotTime::max();
   }
   const Duration interval =
-      std::max(get_round_interval(), scale_duration(timing_.min_round_interval, interval_factor_));
+      std::max(get_round_interval(), scale_duration(timing_.min_round_interval, interval_factor_) /
+                                         get_standby_round_count());
   return round_ < first_round_ ? std::max(progress_time_, round_time_ + timing_.min_round_interval)
                                : round_time_ + interval;
 }
@@ -182,6 +194,12 @@ std::optional<float> FailoverDetector::get_offered_load() const {
 FailoverDetector::Decision FailoverDetector::handle_owner_reply(RobotTime now, std::uint32_t round,
                                                                 const proto::ProbeReply& reply) {
   if (!is_current_round(round)) {
+    // A timely report that the owner cannot serve holds in any state. The pending chunk of a
+    // draining owner requires the handover itself.
+    if (!reply.can_serve() && (reply.pending_sequence() == 0 || reply.is_stalled()) &&
+        RobotTime{Duration{reply.send_time_ns()}} >= now - timing_.round_trip) {
+      request_handover(now, proto::RequestSchedule::HANDOVER_REQUIRED);
+    }
     return Decision::kStay;
   }
   if (state_ == kSuspected) {
@@ -210,23 +228,28 @@ FailoverDetector::Decision FailoverDetector::handle_owner_reply(RobotTime now, s
 FailoverDetector::Decision FailoverDetector::handle_standby_reply(RobotTime now,
                                                                   std::uint32_t round,
                                                                   const proto::ProbeReply& reply) {
-  if (!is_current_round(round) || state_ == kServed) {
+  const RobotTime send_time{Duration{reply.send_time_ns()}};
+  // On a long route the state can change within a round trip. The reply is then no evidence against
+  // the owner, but what it says of the standby holds.
+  if (is_current_round(round) && state_ != kServed) {
+    standby_ = {.can_serve = reply.can_serve()};
+    record_missed_round(owner_);
+    if (state_ == kOffering) {
+      enter_state(now, kServed);
+    }
+  } else if (send_time < now - timing_.round_trip) {
     return Decision::kStay;
   }
-  standby_ = {.can_serve = reply.can_serve()};
-  record_missed_round(owner_);
-  if (state_ == kOffering) {
-    enter_state(now, kServed);
-    const Duration hold_time = 1ms * reply.planned_hold_time_ms();
-    const bool is_covered = now < timing_.failover_deadline;
-    const bool should_move = service_.is_move_requested
-                                 ? !is_covered || !is_slower(hold_time, service_.hold_time)
-                                 : is_slower(service_.hold_time, hold_time);
-    return reply.can_serve() && reply.has_capacity() && should_move ? Decision::kMove
-                                                                    : Decision::kStay;
+  if (state_ == kLeaving || has_failed(owner_)) {
+    return reply.can_serve() ? Decision::kFailOver : Decision::kStay;
   }
-  return reply.can_serve() && (state_ == kLeaving || has_failed(owner_)) ? Decision::kFailOver
-                                                                         : Decision::kStay;
+  const Duration hold_time = 1ms * reply.planned_hold_time_ms();
+  const bool is_covered = now < timing_.failover_deadline;
+  const bool should_move = service_.is_move_requested
+                               ? !is_covered || !is_slower(hold_time, service_.hold_time)
+                               : is_slower(service_.hold_time, hold_time);
+  return reply.can_serve() && reply.has_capacity() && should_move ? Decision::kMove
+                                                                  : Decision::kStay;
 }
 
 void FailoverDetector::handle_other_reply() {
@@ -282,14 +305,15 @@ bool FailoverDetector::is_owner_failing() const {
           service_.lost_request_count >= get_failure_threshold());
 }
 
-// During a long outage, the retries of ledger calls probe the seeds instead.
+// During a long outage, the retries of ledger calls probe the seeds instead. Link control can make
+// a few rounds take that long.
 bool FailoverDetector::needs_reference_probe() const {
   const auto is_unanswered = [&](const Peer& peer) {
     return peer.first_probe_time && round_time_ - *peer.first_probe_time >
                                         std::min(timing_.round_trip, kMaxInitialRoundInterval);
   };
   return is_unanswered(owner_) && is_unanswered(standby_) &&
-         get_round_interval() < kMaxRoundInterval;
+         (get_round_interval() < kMaxRoundInterval || !needs_all_reference_probes());
 }
 
 bool FailoverDetector::needs_all_reference_probes() const {

@@ -6,12 +6,10 @@
 
 #include "fleetbrain/time.h"
 #include "proto/robot_control.pb.h"
+#include "protocol/recovery_limit.h"
 #include "support/common/random.h"
 
 namespace fleetbrain {
-
-// The limit of promise P4.
-inline constexpr Duration kRecoveryTimeLimit = 2s;
 
 // Decides when to probe, when to move to the standby, and when to ask the ledger for other brains.
 // Silence counts against a brain only while another brain replies; otherwise the link is down.
@@ -34,6 +32,7 @@ class FailoverDetector {
     Duration round_trip{};          // A high quantile.
     Duration hold_time{};           // The owner's.
     Duration min_round_interval{};  // Set by link control.
+    bool has_spare_airtime = false;
     RobotTime failover_deadline;
     RobotTime coverage_end = RobotTime::max();
     // After one more failed request, a failover would be too late to prevent fallback.
@@ -70,9 +69,8 @@ class FailoverDetector {
   [[nodiscard]] RobotTime get_next_round_time() const;
   // Returns the number of the new round of probes, each of which carries get_offered_load().
   std::uint32_t start_round(RobotTime now);
-  [[nodiscard]] bool should_probe_owner() const {
-    return state_ == State::kSuspected || state_ == State::kLeaving;
-  }
+  // In the newest round.
+  [[nodiscard]] bool should_probe_owner() const;
   // Neither owner nor standby replies: only a third brain can show whether the link works.
   [[nodiscard]] bool needs_reference_probe() const;
   // That third brain does not reply either.
@@ -120,6 +118,11 @@ class FailoverDetector {
   [[nodiscard]] bool is_current_round(std::uint32_t round) const {
     return round >= first_round_ && round <= round_;
   }
+  [[nodiscard]] bool is_owner_suspected() const {
+    return state_ == State::kSuspected || state_ == State::kLeaving;
+  }
+  // The number of rounds for each one that probes the owner too.
+  [[nodiscard]] std::uint32_t get_standby_round_count() const;
   void record_missed_round(Peer& peer);
   // The number of consecutive losses that the link's loss rate does not explain.
   [[nodiscard]] int get_failure_threshold() const;

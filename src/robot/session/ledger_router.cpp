@@ -98,8 +98,15 @@ bool LedgerRouter::probe_seeds(RobotTime now) {
 }
 
 void LedgerRouter::probe_reference_brains(RobotTime now) {
+  std::vector<Endpoint> silent_endpoints;
+  for (const auto* grant :
+       {&context_.leases.get_active_grant(), &context_.leases.get_standby_grant()}) {
+    if (*grant) {
+      seeds_.record_silence(silent_endpoints.emplace_back((*grant)->endpoint));
+    }
+  }
   if (!context_.leases.get_detector().needs_all_reference_probes() || !probe_seeds(now)) {
-    send_probe(now, seeds_.get_reference_brain());
+    send_probe(now, seeds_.select_reference_brain(now, silent_endpoints));
   }
 }
 

@@ -370,9 +370,9 @@ void LedgerSession::encode_sync_request(RobotTime now, proto::SyncRequest& reque
 }
 
 Duration LedgerSession::draw_retry_interval() {
-  const Duration max_interval = is_booting() || reported_state_.is_owner_unusable
-                                    ? kMaxUrgentRetryInterval
-                                    : kMaxRetryInterval;
+  const bool is_urgent = is_booting() || reported_state_.is_owner_unusable ||
+                         reported_state_.session_state == SessionState::kBooting;
+  const Duration max_interval = is_urgent ? kMaxUrgentRetryInterval : kMaxRetryInterval;
   const Duration first_interval = std::max(2 * chunks_.get_round_trip(), kMinRetryInterval);
   const Duration interval = advance_backoff(first_interval, max_interval, retry_count_);
   return scale_duration(interval, random_.draw_uniform(1 - kJitter, 1 + kJitter));

@@ -108,6 +108,7 @@ void LinkController::record_request(RobotTime now, const Endpoint& destination,
                                     const proto::ChunkRequest& request) {
   activity_ = request.activity() == proto::ACTIVITY_IDLE ? Activity::kIdle : Activity::kActive;
   period_factor_ = random_.draw_uniform(1 - kPeriodJitter, 1);
+  epoch_ = request.grant().epoch();
   monitor_.record_request(now, destination, request);
   // A full queue drops a fragment of almost every large request, and its delay no longer grows.
   if (monitor_.get_consecutive_loss_count() > 1 && monitor_.is_request_large()) {
@@ -125,6 +126,10 @@ void LinkController::record_downlink(RobotTime now, const Endpoint& source,
   probe_time_.reset();
   silent_time_ = {};
   const auto record_reply = [&](const auto& reply) {
+    // A former owner's reply can name a request that it never received, and precede the true reply.
+    if (reply.epoch() != epoch_) {
+      return;
+    }
     if (const auto delay =
             monitor_.record_reply(now, reply.sequence(), reply.schedule(), message.has_chunk())) {
       const bool is_first_reply = !std::exchange(has_limits_, true);
@@ -267,6 +272,9 @@ Duration LinkController::get_min_period(Activity activity) const {
     level += idle_fraction_ * std::max(demand_.get_min_rate_level() - level, 0.0);
   }
   Duration period = demand_.get_period(level, activity);
+  // A shed robot must return within P4's limit once the overload has ended.
+  period = std::min(period, kRecoveryTimeLimit - kMaxRecoveryStep -
+                                std::min(get_base_delay(), kMaxProbeInterval));
   // A slow start must not delay the detection of a failed owner.
   if (!is_busy()) {
     period = std::min(period, kMaxProbeInterval);
@@ -304,13 +312,14 @@ RobotTime LinkController::get_earliest_request_time(Activity activity) const {
 
 Duration LinkController::get_queueing_allowance() const {
   const Duration peak_delay = has_spare_airtime() ? 0ns : peak_delay_;
-  return std::min(2 * std::max(predict_delay(), peak_delay), horizon_ / 4);
+  return std::min(2 * std::max(predict_delay(), peak_delay), get_max_link_delay());
 }
 
 // A late start costs an idle robot nothing, and spares a retry when a cell stalls.
 Duration LinkController::get_min_start_delay(Activity activity) const {
-  return activity == Activity::kIdle && demand_.limits_large_requests(level_) ? horizon_ * 2 / 5
-                                                                              : 0ns;
+  return activity == Activity::kIdle && demand_.limits_large_requests(level_)
+             ? std::min(horizon_, kMaxFailoverTime) * 2 / 5
+             : 0ns;
 }
 
 Duration LinkController::get_min_probe_interval() const {
@@ -333,13 +342,18 @@ Duration LinkController::get_min_probe_interval() const {
 }
 
 Duration LinkController::get_pacing_time(std::size_t message_bytes) const {
-  const Duration max_time = std::min(demand_.get_period(level_, Activity::kActive), horizon_ / 4);
+  const Duration max_time =
+      std::min(demand_.get_period(level_, Activity::kActive), get_max_link_delay());
   // A request that exceeds the queue never arrives, so its transfer time stays unknown.
   if (monitor_.get_consecutive_loss_count() > 2) {
     return max_time;
   }
   const double seconds = static_cast<double>(message_bytes) / monitor_.get_bytes_per_second();
   return std::clamp(from_seconds(seconds) - kMaxBurstTime, 0ns, max_time);
+}
+
+bool LinkController::is_lossy() const {
+  return monitor_.has_all_samples() && monitor_.get_loss_rate() > kAcceptedLossRate;
 }
 
 // Behind a queue, copies of small messages would multiply the traffic that fills it.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/recovery_limit.h"
 #include "robot/session/link_demand.h"
 #include "robot/session/link_monitor.h"
 #include "support/common/random.h"
@@ -23,6 +24,8 @@ class LinkController {
   [[nodiscard]] std::size_t get_observation_budget(Activity activity) const {
     return demand_.get_observation_budget(get_level(), activity, get_max_bytes());
   }
+  // The round trip without a queue; 0 while it is unknown.
+  [[nodiscard]] Duration get_base_delay() const { return monitor_.get_base_delay(); }
   [[nodiscard]] Duration get_boot_delay() const { return boot_delay_; }
   // It applies to retries and other extra requests too.
   [[nodiscard]] RobotTime get_earliest_request_time(Activity activity) const;
@@ -34,8 +37,12 @@ class LinkController {
   [[nodiscard]] Duration get_min_start_delay(Activity activity) const;
   // More frequent probes would only lengthen the queue.
   [[nodiscard]] Duration get_min_probe_interval() const;
+  // The link has a queue far above the target.
+  [[nodiscard]] bool is_congested() const;
   [[nodiscard]] bool has_spare_airtime() const { return level_ <= 0; }
 
+  // The loss rate alone requires copies, and a single loss does not explain it.
+  [[nodiscard]] bool is_lossy() const;
   // Of the next chunk, and of its request unless that is fragmented. `is_loss_costly` means that a
   // retry would come too late.
   [[nodiscard]] int get_copy_count(bool is_loss_costly) const;
@@ -66,9 +73,11 @@ class LinkController {
   [[nodiscard]] double get_level() const;
   [[nodiscard]] Duration predict_delay() const;
   [[nodiscard]] bool is_busy() const;
-  [[nodiscard]] bool is_congested() const;
   [[nodiscard]] Duration compute_target_delay() const;
   [[nodiscard]] double get_max_bytes() const;
+  [[nodiscard]] Duration get_max_link_delay() const {
+    return std::min(horizon_ / 4, kMaxRecoveryStep);
+  }
 
   LinkMonitor monitor_;
   LinkDemand demand_;
@@ -93,8 +102,9 @@ class LinkController {
   RobotTime window_time_;       // The start of the monitor's current window.
   double window_level_;         // The lowest level_ since then, or since a loss.
   std::optional<RobotTime>
-      probe_time_;          // Of the first probe or boot call since any brain's newest message.
-  Duration silent_time_{};  // From then to the newest probe.
+      probe_time_;           // Of the first probe or boot call since any brain's newest message.
+  Duration silent_time_{};   // From then to the newest probe.
+  std::uint64_t epoch_ = 0;  // Of the newest request.
   Activity activity_ = Activity::kIdle;  // Of the newest request.
   bool has_limits_ = false;              // An owner has stated the minimum rates.
 };

@@ -165,6 +165,8 @@ bool LinkMonitor::is_request_fragmented() const {
   return count_packets(requests_[0].byte_count) > 1;
 }
 
+bool LinkMonitor::has_all_samples() const { return sample_count_ == kMeanSampleCount; }
+
 void LinkMonitor::start_window() { push_newest(min_round_trips_, 1h); }
 
 }  // namespace fleetbrain

@@ -40,6 +40,8 @@ class LinkMonitor {
   // The mean change of the uplink's delay between requests.
   [[nodiscard]] Duration get_jitter() const { return jitter_; }
   [[nodiscard]] bool has_jitter() const { return sample_count_ > 2; }
+  // The jitter and the loss rate are means of the full number of requests.
+  [[nodiscard]] bool has_all_samples() const;
   // At which the fragments of a request arrive.
   [[nodiscard]] double get_bytes_per_second() const {
     return seconds_per_byte_ > 0 ? 1 / seconds_per_byte_ : std::numeric_limits<double>::infinity();

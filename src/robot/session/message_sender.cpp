@@ -33,7 +33,9 @@ Channel::ReceiveStatus MessageSender::receive_packet(RobotTime now, const Endpoi
   interval_byte_count_ += status != Channel::ReceiveStatus::kRejected ? packet.size() : 0;
   if (status == Channel::ReceiveStatus::kComplete) {
     environment_.observe_downlink(now, source, message);
-    link_.record_downlink(now, source, message);
+    link_.record_downlink(
+        now, source,
+        is_reading_backlog(now) ? proto::DownlinkMessage::default_instance() : message);
   }
   return status;
 }

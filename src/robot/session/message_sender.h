@@ -29,6 +29,11 @@ class MessageSender final : private DatagramSink {
   }
   void prefetch_state() const { channel_.prefetch_state(); }
 
+  // The process has resumed at `now`. The packets that it reads next have waited in its socket, so
+  // they do not measure the link.
+  void record_pause(RobotTime now) { backlog_end_time_ = now + kBacklogReadTime; }
+  [[nodiscard]] bool is_reading_backlog(RobotTime now) const { return now < backlog_end_time_; }
+
   // Of the newest message. Another message at that time shares its channel access.
   [[nodiscard]] RobotTime get_send_time() const { return send_time_; }
   [[nodiscard]] const LinkController& get_link() const { return link_; }
@@ -37,6 +42,8 @@ class MessageSender final : private DatagramSink {
   void fill_link_report(RobotTime now, bool has_demand, proto::LinkReport& report);
 
  private:
+  static constexpr Duration kBacklogReadTime = 10ms;
+
   void send_datagram(const Endpoint& destination, std::string_view packet) override;
   [[nodiscard]] bool is_blocked() const override { return environment_.is_blocked(); }
 
@@ -44,6 +51,7 @@ class MessageSender final : private DatagramSink {
   Channel channel_;
   LinkController link_;
   RobotTime send_time_;
+  RobotTime backlog_end_time_ = RobotTime::min();
   RobotTime interval_start_time_;
   std::size_t interval_byte_count_ = 0;  // Of packets in both directions.
   std::uint32_t bytes_per_s_ = 0;        // In the previous interval.

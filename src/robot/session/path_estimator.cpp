@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/recovery_limit.h"
+
 namespace fleetbrain {
 namespace {
 
@@ -23,7 +25,7 @@ constexpr Duration kSchedulingSlack = 3ms;
 
 // The jitter is the mean difference between consecutive samples. Unlike a deviation from the mean,
 // it does not grow with a queue or with a change of the path.
-void PathEstimator::add_sample(RobotTime now, Duration round_trip) {
+void PathEstimator::add_sample(RobotTime now, Duration round_trip, bool is_in_fallback) {
   // One sample can measure a pause of the process, so a large rise needs a second one.
   const Duration previous = std::exchange(measured_round_trip_, round_trip);
   if (has_sample()) {
@@ -51,9 +53,12 @@ void PathEstimator::add_sample(RobotTime now, Duration round_trip) {
   }
   const Duration jitter = total_difference / std::max<std::int64_t>(count - 1, 1) +
                           kInitialJitter * (std::ssize(samples_) - count) / std::ssize(samples_);
+  jitter_ = std::min(jitter, kMaxJitter);
+  if (is_in_fallback) {
+    recent_maximum = std::min(recent_maximum, std::max(round_trip, kMaxRecoveryStep));
+  }
   const auto estimate = [&](double jitter_count) {
-    return std::clamp(total / count + scale_duration(jitter, jitter_count),
-                      round_trip + std::min(jitter, kMaxJitter),
+    return std::clamp(total / count + scale_duration(jitter, jitter_count), round_trip + jitter_,
                       recent_maximum + scale_duration(kMaxJitter, jitter_count));
   };
   likely_round_trip_ = estimate(kLikelyJitterCount) + 1ms;

@@ -9,7 +9,9 @@ namespace fleetbrain {
 // Estimates the link's part of a start delay from recent round trips. It outlives the owner.
 class PathEstimator {
  public:
-  void add_sample(RobotTime now, Duration round_trip);
+  // `is_in_fallback` means that an overestimate prolongs a fallback. Earlier samples then count as
+  // at most kMaxRecoveryStep.
+  void add_sample(RobotTime now, Duration round_trip, bool is_in_fallback = false);
 
   [[nodiscard]] bool has_sample() const { return sample_count_ > 0; }
   // Each is 0 without a sample. A few percent of the round trips exceed the likely one, and fewer
@@ -17,6 +19,8 @@ class PathEstimator {
   [[nodiscard]] Duration get_min_round_trip() const { return min_round_trip_; }
   [[nodiscard]] Duration get_likely_round_trip() const { return likely_round_trip_; }
   [[nodiscard]] Duration get_safe_round_trip() const { return safe_round_trip_; }
+  // The mean difference between consecutive samples, up to a bound.
+  [[nodiscard]] Duration get_jitter() const { return jitter_; }
 
  private:
   struct Sample {
@@ -32,6 +36,7 @@ class PathEstimator {
   std::array<Sample, 32> samples_;
   std::size_t sample_count_ = 0;
   Duration measured_round_trip_{};  // Of the newest sample.
+  Duration jitter_{};
   Duration min_round_trip_{};
   Duration likely_round_trip_{};
   Duration safe_round_trip_{};

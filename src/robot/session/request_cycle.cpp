@@ -103,6 +103,14 @@ void RequestCycle::cancel_timeouts(PlanSequence sequence) {
   }
 }
 
+void RequestCycle::cancel_lost_requests(RobotTime time, PlanSequence pending_sequence) {
+  for (PendingRequest& request : requests_) {
+    if (request.header.observation_time < time && request.header.sequence > pending_sequence) {
+      request.overdue_time = RobotTime::max();
+    }
+  }
+}
+
 bool RequestCycle::restart_timeout(PlanSequence sequence, RobotTime overdue_time) {
   for (PendingRequest& request : requests_) {
     if (request.header.sequence == sequence) {

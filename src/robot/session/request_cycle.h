@@ -60,6 +60,8 @@ class RequestCycle {
   std::optional<RobotTime> poll_overdue_request(RobotTime now);
   // No request up to `sequence` will be reported as overdue.
   void cancel_timeouts(PlanSequence sequence);
+  // The same for each request that was sent before `time`, and after `pending_sequence`.
+  void cancel_lost_requests(RobotTime time, PlanSequence pending_sequence);
   // Returns false if that request has had its reply.
   bool restart_timeout(PlanSequence sequence, RobotTime overdue_time);
   [[nodiscard]] RobotTime get_next_overdue_time() const;

@@ -42,6 +42,19 @@ std::vector<Endpoint> SeedSelector::select_probe_targets(RobotTime now, Duration
   return targets;
 }
 
+const Endpoint& SeedSelector::select_reference_brain(RobotTime now,
+                                                     std::span<const Endpoint> excluded) {
+  if (const Seed& seed = find_reference_brain(); now < seed.reply_time + kMaxReplyLag) {
+    return seed.endpoint;
+  }
+  for (std::size_t skipped_count = 0;; ++skipped_count) {
+    const Endpoint& endpoint = seeds_[reference_index_++ % seeds_.size()].endpoint;
+    if (skipped_count == excluded.size() || std::ranges::count(excluded, endpoint) == 0) {
+      return endpoint;
+    }
+  }
+}
+
 const SeedSelector::Seed& SeedSelector::find_reference_brain() const {
   return *std::ranges::max_element(seeds_, {}, &Seed::reply_time);
 }

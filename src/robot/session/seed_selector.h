@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "fleetbrain/time.h"
@@ -22,10 +23,9 @@ class SeedSelector {
   const Endpoint& select_call_target();
   // Starts a round of probes. Returns the next few seeds, or none if the last round is recent.
   std::vector<Endpoint> select_probe_targets(RobotTime now, Duration min_interval = {});
-  // The seed that answered last.
-  [[nodiscard]] const Endpoint& get_reference_brain() const {
-    return find_reference_brain().endpoint;
-  }
+  // The seed that answered last if that was recent, and otherwise each seed in turn. It is one of
+  // `excluded` only for lack of another.
+  const Endpoint& select_reference_brain(RobotTime now, std::span<const Endpoint> excluded = {});
   // Returns false unless `source` is a seed.
   bool record_reply(RobotTime now, const Endpoint& source);
   // Discards the brain's earlier replies.
@@ -43,6 +43,7 @@ class SeedSelector {
   std::vector<Seed> seeds_;
   std::uint64_t call_count_ = 0;
   std::size_t probe_index_ = 0;
+  std::size_t reference_index_ = 0;
   RobotTime probe_time_ = RobotTime::min();  // Of the newest round.
 };
 

@@ -320,6 +320,7 @@ void SimulatedArm::advance_pick(Duration now, const TickOutput& output) {
   cell_.set_failure_fraction(fails_grasp ? 1 : context_.scenario.tasks.failure_fraction);
   if (task_defect_ == TaskDefect::kGivenBack) {
     record_pick_step(now, PickStep::kGiveBack);
+    record_activity(now + 1ns, nullptr);  // An empty interval would hide the attempt.
     core_->report_outcome(PickOutcome::kFailed);
   } else if (output.pick_state == PickState::kAssigned && task_defect_ != TaskDefect::kRefused &&
              cell_.is_near_item(permit_lead_time_)) {

@@ -149,5 +149,46 @@ TEST_F(FailoverDetectorTest, ProbesBetweenRequestsIfTheStartDelayIsLong) {
   EXPECT_EQ(detector.get_state(), State::kSuspected);
 }
 
+TEST_F(FailoverDetectorTest, ALeavingRobotUsesOnlyATimelyReplyOfAnEarlierRound) {
+  for (const Duration round_trip : {4ms, 500ms}) {
+    detector.reset_owner();
+    detector.suspect_owner(now += 1s);
+    const std::uint32_t round = detector.start_round(now);
+    reply.set_send_time_ns(to_nanoseconds(now));
+    detector.request_handover(now + 1ms, Schedule::HANDOVER_REQUIRED);
+    EXPECT_EQ(detector.handle_standby_reply(now + round_trip, round, reply),
+              round_trip == 4ms ? Decision::kFailOver : Decision::kStay);
+  }
+}
+
+TEST_F(FailoverDetectorTest, AnOwnerThatCannotServeIsLeftOnATimelyReplyOfAnEarlierRound) {
+  detector.suspect_owner(now);
+  const std::uint32_t round = detector.start_round(now);
+  reply.set_send_time_ns(to_nanoseconds(now));
+  detector.handle_owner_reply(now + 1ms, round, reply);
+  detector.suspect_owner(now + 2ms);
+  reply.set_can_serve(false);
+  detector.handle_owner_reply(now + 4ms, round, reply);
+  EXPECT_EQ(detector.get_state(), State::kLeaving);
+}
+
+TEST_F(FailoverDetectorTest, ALongOutageProbesTheStandbyMoreOftenOnlyWithSpareAirtime) {
+  for (const bool has_spare_airtime : {false, true}) {
+    detector.reset_owner();
+    detector.set_timing(
+        {.round_trip = 5ms, .min_round_interval = 250ms, .has_spare_airtime = has_spare_airtime});
+    detector.suspect_owner(now);
+    for (const RobotTime end_time = now + 2s; now < end_time;) {
+      start_next_round();
+    }
+    int owner_probe_count = 0;
+    for (int index = 0; index < 30; ++index) {
+      start_next_round();
+      owner_probe_count += detector.should_probe_owner() ? 1 : 0;
+    }
+    EXPECT_EQ(owner_probe_count, has_spare_airtime ? 10 : 30);
+  }
+}
+
 }  // namespace
 }  // namespace fleetbrain

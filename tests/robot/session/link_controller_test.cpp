@@ -373,5 +373,31 @@ TEST(LinkRecoveryTest, PromptReplyAfterACollapseEndsShedding) {
   EXPECT_EQ(link.get_degradation(), proto::LINK_DEGRADATION_ACTIVE_RATE);
 }
 
+TEST(LinkControllerTest, AShedRobotsPeriodLeavesTimeForItsRecovery) {
+  ScriptedLink link(kNominalBytes, kNominalBytes);
+  for (int index = 0; index < 30; ++index) {
+    link.lose_requests(5);
+    ASSERT_LE(link.controller.get_min_period(kIdle), kRecoveryTimeLimit - kMaxRecoveryStep);
+  }
+  EXPECT_EQ(link.get_degradation(), proto::LINK_DEGRADATION_SHEDDING);
+}
+
+TEST(LinkControllerTest, AFormerOwnersReplyDoesNotLowerTheBaseDelay) {
+  LinkController controller(make_link_options(256, 256), /*random_seed=*/1);
+  const Endpoint owner{.port = 1};
+  const RobotTime send_time{1h};
+  proto::UplinkMessage request;
+  request.mutable_chunk_request()->set_sequence(1);
+  request.mutable_chunk_request()->mutable_grant()->set_epoch(2);
+  controller.record_uplink(send_time, owner, request);
+  proto::DownlinkMessage reply;
+  reply.mutable_chunk()->set_sequence(1);
+  reply.mutable_chunk()->set_epoch(1);
+  controller.record_downlink(send_time + 5ms, {.port = 2}, reply);
+  reply.mutable_chunk()->set_epoch(2);
+  controller.record_downlink(send_time + 300ms, owner, reply);
+  EXPECT_EQ(controller.get_base_delay(), 300ms);
+}
+
 }  // namespace
 }  // namespace fleetbrain

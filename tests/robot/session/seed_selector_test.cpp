@@ -29,13 +29,30 @@ TEST(SeedSelectorTest, RotatesThroughExactlyTheSeedsThatReply) {
   EXPECT_THAT(selected_ports, testing::ElementsAre(2, 3, 5));
 }
 
+TEST(SeedSelectorTest, RotatesTheReferenceBrainWithoutARecentReply) {
+  const std::vector<Endpoint> seeds = make_seeds(3);
+  SeedSelector selector(seeds, 0);
+  selector.record_reply(RobotTime{1ms}, seeds[2]);
+  for (const Endpoint& seed : seeds) {
+    EXPECT_EQ(selector.select_reference_brain(RobotTime{1s}), seed);
+  }
+}
+
+TEST(SeedSelectorTest, ReferenceBrainIsNeitherOwnerNorStandby) {
+  const std::vector<Endpoint> seeds = make_seeds(3);
+  SeedSelector selector(seeds, 0);
+  for (int count = 0; count < 3; ++count) {
+    EXPECT_EQ(selector.select_reference_brain(RobotTime{1s}, std::span(seeds).first(2)), seeds[2]);
+  }
+}
+
 TEST(SeedSelectorTest, SkipsASeedThatFellSilentAfterItsReply) {
   const std::vector<Endpoint> seeds = make_seeds(3);
   SeedSelector selector(seeds, 0);
   selector.record_reply(RobotTime{1ms}, seeds[2]);
   selector.record_reply(RobotTime{2ms}, seeds[0]);
   selector.record_silence(seeds[0]);
-  EXPECT_EQ(selector.get_reference_brain(), seeds[2]);
+  EXPECT_EQ(selector.select_reference_brain(RobotTime{3ms}), seeds[2]);
   EXPECT_EQ(selector.select_call_target(), seeds[2]);
   EXPECT_EQ(selector.select_call_target(), seeds[2]);
 }

@@ -1,0 +1,137 @@
+#include "robot/session/session_timing.h"
+
+#include <algorithm>
+
+namespace fleetbrain {
+namespace {
+
+// Of the horizon, which two turnarounds must fit with their jitter.
+constexpr double kSlowOwnerFraction = 0.4;
+// At any horizon, an owner with a longer hold time is slow: a retry would exceed kMaxFailoverTime.
+constexpr Duration kMaxHoldTime = kMaxFailoverTime / 2;
+
+}  // namespace
+
+SessionTiming::SessionTiming(Duration horizon, const RequestCycle& cycle,
+                             const ChunkPublisher& publisher, const LinkController& link)
+    : cycle_(cycle),
+      publisher_(publisher),
+      link_(link),
+      horizon_(horizon),
+      hold_time_(std::min(cycle.get_period(), kMaxRecoveryStep)) {}
+
+void SessionTiming::record_request(RobotTime now) {
+  chunk_deadline_ = std::min(chunk_deadline_, now + kMaxFailoverTime);
+  wait_start_time_ = std::min(wait_start_time_, now);
+  latest_request_time_ = RobotTime::max();
+}
+
+void SessionTiming::record_reply(RobotTime now, PlanSequence sequence, Duration hold_time) {
+  wait_start_time_ = sequence == cycle_.get_newest_sequence() ? RobotTime::max() : now;
+  if (hold_time > 0ns) {
+    hold_time_ = std::min(hold_time, horizon_);
+    has_hold_time_ = true;
+  }
+}
+
+void SessionTiming::record_accepted_chunk(RobotTime now, const ChunkHeader& header) {
+  chunk_deadline_ =
+      header.sequence == cycle_.get_newest_sequence()
+          ? RobotTime::max()
+          : std::min(now, header.observation_time + cycle_.get_period()) + kMaxFailoverTime;
+}
+
+// Probes measure the link only while no reply to a request does, or once a long delay has ended.
+bool SessionTiming::record_probe_reply(RobotTime now, RobotTime send_time) {
+  if (send_time <= probe_time_ || send_time < now - horizon_ || send_time > now) {
+    return false;
+  }
+  probe_time_ = send_time;
+  return !path_.has_sample() || now >= publisher_.get_coverage_end() ||
+         now + kMaxRecoveryStep < publisher_.get_gap_end() || has_delay_ended(now - send_time);
+}
+
+// A round trip beyond the horizon measures an outage, or a pause of the brain.
+void SessionTiming::add_round_trip(RobotTime now, Duration round_trip) {
+  if (round_trip <= horizon_) {
+    path_.add_sample(now, std::max(round_trip, 0ns),
+                     is_in_fallback(now) || has_delay_ended(round_trip));
+  }
+}
+
+Duration SessionTiming::get_margin() const {
+  // Copies halve the mean jitter, but not the tail of a packet whose copy is lost.
+  const Duration loss_allowance = link_.is_lossy() ? path_.get_jitter() : 0ns;
+  // A queue can be newer than the round trips that the estimator knows.
+  return std::max(get_round_trip() + loss_allowance,
+                  path_.get_min_round_trip() + link_.get_queueing_allowance());
+}
+
+RobotTime SessionTiming::get_failover_deadline() const {
+  return std::min(publisher_.get_coverage_end(), chunk_deadline_) - get_round_trip() -
+         get_turnaround();
+}
+
+bool SessionTiming::is_coverage_critical() const {
+  return cycle_.get_periodic_time() + get_turnaround() > get_failover_deadline();
+}
+
+// The chunks that follow a lost one within a turnaround continue it, and are dropped too. That
+// matters to an idle robot only if its coverage ends. The copies of all idle robots double a link's
+// traffic, and on a route of about a period the queue makes chunks late before link control reacts.
+bool SessionTiming::is_loss_costly(Activity activity, Duration active_period) const {
+  if (activity == Activity::kIdle && path_.get_min_round_trip() > active_period / 2) {
+    return cycle_.get_periodic_time() + 2 * get_turnaround() > publisher_.get_coverage_end();
+  }
+  return is_coverage_critical() || get_turnaround() > active_period * 5 / 4;
+}
+
+// If the reply itself would be too late to show a loss, a probe confirms the request's arrival.
+Duration SessionTiming::choose_reply_timeout(RobotTime now, bool is_fragmented) const {
+  // The hold time may be a previous owner's, or that of a slowdown that has ended.
+  const Duration turnaround =
+      get_turnaround() - (is_in_fallback(now) ? std::max(hold_time_ - kMaxHoldTime, 0ns) : 0ns);
+  const bool can_confirm = !is_fragmented && now < publisher_.get_coverage_end();
+  const Duration confirmation_time = std::max(get_failover_deadline() - now, 2 * get_round_trip());
+  return (can_confirm && confirmation_time < turnaround / 2 ? confirmation_time : turnaround) +
+         get_margin() - get_round_trip();
+}
+
+// A lost chunk can be resent until the coverage ends, so each probe halves the remaining time.
+Duration SessionTiming::choose_pending_timeout(RobotTime now) const {
+  const Duration half_coverage = (publisher_.get_coverage_end() - now) / 2;
+  return std::min(get_turnaround() / 2, half_coverage > 0ns ? std::max(half_coverage, get_margin())
+                                                            : kMaxRecoveryStep / 2);
+}
+
+bool SessionTiming::is_overtaken(RobotTime now, RobotTime send_time) const {
+  return send_time < probe_time_ && send_time < now - get_round_trip() - kMaxRecoveryStep / 2;
+}
+
+// A brain reports a stall late if it has several workers, or has measured no batch. The robot can
+// know from an earlier owner how long the policy takes.
+bool SessionTiming::is_stall_critical(RobotTime now, const proto::ProbeReply& reply) const {
+  const Duration max_wait =
+      std::max(get_turnaround() + kMaxRecoveryStep,
+               reply.planned_hold_time_ms() == 0 && has_hold_time_ ? 0ns : kMaxFailoverTime);
+  // Leaving a trial would repeat it on another brain.
+  return (reply.is_stalled() || (reply.trial_count() == 0 && reply.pending_sequence() != 0 &&
+                                 now - max_wait > wait_start_time_)) &&
+         now + get_turnaround() / 2 >= get_failover_deadline();
+}
+
+FailoverDetector::Timing SessionTiming::get_detector_timing() const {
+  return {
+      .min_round_trip = path_.get_min_round_trip(),
+      .round_trip = path_.has_sample() ? get_round_trip() : hold_time_ / 2,
+      .hold_time = hold_time_,
+      .min_round_interval = link_.get_min_probe_interval(),
+      .has_spare_airtime = link_.has_spare_airtime(),
+      .failover_deadline = get_failover_deadline(),
+      .coverage_end = publisher_.get_coverage_end(),
+      .is_coverage_critical = is_coverage_critical(),
+      .max_hold_time = std::min(
+          scale_duration(horizon_, kSlowOwnerFraction) - path_.get_min_round_trip(), kMaxHoldTime)};
+}
+
+}  // namespace fleetbrain

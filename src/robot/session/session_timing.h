@@ -1,0 +1,93 @@
+#pragma once
+
+#include "robot/session/chunk_publisher.h"
+#include "robot/session/failover_detector.h"
+#include "robot/session/link_controller.h"
+#include "robot/session/path_estimator.h"
+#include "robot/session/request_cycle.h"
+
+namespace fleetbrain {
+
+// Measures the round trip and the owner's hold time. From those and the coverage, it derives every
+// timeout after which a ChunkSession probes, retries or fails over.
+class SessionTiming {
+ public:
+  SessionTiming(Duration horizon, const RequestCycle& cycle, const ChunkPublisher& publisher,
+                const LinkController& link);
+
+  void record_request(RobotTime now);
+  // The owner has replied. `hold_time` is the one that it announces, or 0.
+  void record_reply(RobotTime now, PlanSequence sequence, Duration hold_time);
+  void record_accepted_chunk(RobotTime now, const ChunkHeader& header);
+  // The link has lost the requests so far, so the owner has not held them.
+  void record_lost_requests(RobotTime now) { wait_start_time_ = std::max(wait_start_time_, now); }
+  // P4 does not allow link control to delay the next request beyond `time`.
+  void require_request(RobotTime time) {
+    latest_request_time_ = std::min(latest_request_time_, time);
+  }
+  void record_owner_change() { wait_start_time_ = RobotTime::max(); }
+  // Returns true if the reply's round trip is a sample for add_round_trip.
+  bool record_probe_reply(RobotTime now, RobotTime send_time);
+  void add_round_trip(RobotTime now, Duration round_trip);
+
+  [[nodiscard]] const PathEstimator& get_path() const { return path_; }
+  [[nodiscard]] Duration get_hold_time() const { return hold_time_; }
+  // High quantiles; 0 if unknown.
+  [[nodiscard]] Duration get_round_trip() const { return path_.get_safe_round_trip(); }
+  [[nodiscard]] Duration get_turnaround() const {
+    return hold_time_ + path_.get_likely_round_trip();
+  }
+  // The part of a start delay that is reserved for the link.
+  [[nodiscard]] Duration get_margin() const;
+  // After this time, a failover cannot prevent fallback, or exceeds kMaxFailoverTime.
+  [[nodiscard]] RobotTime get_failover_deadline() const;
+  [[nodiscard]] RobotTime get_latest_request_time() const { return latest_request_time_; }
+  // After one more failed request, a failover would be too late to prevent fallback.
+  [[nodiscard]] bool is_coverage_critical() const;
+  // The next request and its chunk are worth a copy on a link with any loss.
+  [[nodiscard]] bool is_loss_costly(Activity activity, Duration active_period) const;
+  // A probe and a retry take more than kMaxRecoveryStep.
+  [[nodiscard]] bool is_route_long() const { return 2 * get_route_delay() > kMaxRecoveryStep; }
+  [[nodiscard]] bool is_recovery_slow(RobotTime now) const {
+    return is_in_fallback(now) && is_route_long();
+  }
+  [[nodiscard]] Duration choose_reply_timeout(RobotTime now, bool is_fragmented) const;
+  // From a probe's reply that shows a pending request to the next probe.
+  [[nodiscard]] Duration choose_pending_timeout(RobotTime now) const;
+
+  // A reply was delayed or replayed, and so shows neither the link's delay nor that its sender
+  // works. `send_time` is that of its probe, or of its request plus the time that the owner held
+  // it.
+  [[nodiscard]] bool is_overtaken(RobotTime now, RobotTime send_time) const;
+  // The sender is stalled, and waiting for another probe would make a failover too late.
+  [[nodiscard]] bool is_stall_critical(RobotTime now, const proto::ProbeReply& reply) const;
+  [[nodiscard]] FailoverDetector::Timing get_detector_timing() const;
+
+ private:
+  // The round trip without a queue.
+  [[nodiscard]] Duration get_route_delay() const {
+    return std::min(path_.get_min_round_trip(), link_.get_base_delay());
+  }
+  [[nodiscard]] bool is_in_fallback(RobotTime now) const {
+    return now >= publisher_.get_coverage_end() || now < publisher_.get_gap_end();
+  }
+  [[nodiscard]] bool has_delay_ended(Duration round_trip) const {
+    return round_trip + 2 * kMaxRecoveryStep < path_.get_likely_round_trip();
+  }
+
+  const RequestCycle& cycle_;
+  const ChunkPublisher& publisher_;
+  const LinkController& link_;
+  PathEstimator path_;
+  Duration horizon_;
+  Duration hold_time_;
+  // kMaxFailoverTime after the first request since the newest accepted chunk.
+  RobotTime chunk_deadline_ = RobotTime::max();
+  // Since when this owner has left a request without a reply.
+  RobotTime wait_start_time_ = RobotTime::max();
+  RobotTime latest_request_time_ = RobotTime::max();
+  RobotTime probe_time_ = RobotTime::min();  // Of the newest probe with a reply.
+  bool has_hold_time_ = false;               // An owner has announced hold_time_.
+};
+
+}  // namespace fleetbrain
