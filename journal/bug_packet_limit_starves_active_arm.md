@@ -9,3 +9,9 @@
 - **Tests:** `BulkReceiverTest.AdmitsOneRequestASecondOfEachShedRobot`, `BulkReceiverTest.ShedRobotsTakeTurnsInATenthOfTheLimit`,
   and the case `tests/cases/control/packet_limit_starves_active_arm.py`.
 - **Cost:** up to 8.5% of a shard's time. The arm waits about 1.2 s, and longer if more robots are shed than a tenth of the limit's requests a second.
+
+## The case's precondition
+
+It depends on the host's speed, because the limit is measured time. Two replacements were tried: adding arms until a quarter are shed, and also
+delaying `recvmmsg` by 2 ns a byte. On a host with a load average of about 60, both passed on 0.3.0, and so did the unchanged case in its one run there.
+A brain that is often preempted probably leaves its limit for long enough to read a shed arm's request. Neither could be shown to be as strict, so the case is unchanged.

@@ -41,7 +41,7 @@ One run of each passes on 04370ff:
 
 | Seed or scenario | Cause |
 |---|---|
-| 400146065, `zone_starved_of_capacity_500197901` | A pinned task, or a zone's task, starves while other robots take each free slot of the brain |
+| 400146065, `zone_starved_of_capacity_500197901` | A pinned task, or a zone's task, starves while other robots take each free slot of the brain. [Fixed](bug_labeled_task_starves_on_full_brain.md) within a site |
 | `one_task_at_a_time` | A brain that has run only batches of one admits one task at a time |
 | `clock_mapping_step` | Each expiry of the clock mapping's samples makes chunks late |
 | `pacing_outlives_bad_wifi_2625`, `scene_change_of_a_shed_robot`, `request_gap_delays_failover` | Link control's gaps outlast a fault, or delay a failover |
@@ -50,4 +50,4 @@ One run of each passes on 04370ff:
 ## Scenarios
 
 Since the changes to the scheduler and to fault isolation, `grey_failures` misses its limit on seed 2, and `jittery_accelerator_working` misses
-by more on seed 4 (960 ppm, from 724). Neither was traced. `long_wan_crash` is marginal on seed 2: it took 1,318 and 1,325 ms against 1,300 on earlier commits.
+by more on seed 4 (960 ppm, from 724). The latter is [traced with the other misses of the scheduler](open_scheduler_scenario_misses.md). `long_wan_crash` is marginal on seed 2: it took 1,318 and 1,325 ms against 1,300 on earlier commits.
