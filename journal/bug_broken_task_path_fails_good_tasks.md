@@ -14,6 +14,7 @@
   breaks a new process before any other has succeeded would leave it broken.
 - **Tests:** `ReferenceInputsTest`, and the case `tests/cases/policy/broken_task_path_fails_good_tasks.py`.
 - **Cost:** a raising task takes one more call of the policy: at most one each second, and none when the same task repeats its
-  exception. Each worker keeps two inputs in memory.
+  exception. Each worker keeps two inputs in memory. With one worker, four arms and a 220 ms policy, a raising task cost the other
+  arms 0.4-2.7 s of fallback (mean 1.1 s), and 0.3-1.9 s (mean 0.7 s) before: 8 tasks each, on a loaded host.
 - **Limits:** before a worker has succeeded with another task, and for a model that returns values that are not finite instead of
   raising, only `example_task` detects the fault. A fault that a restart does not repair is blamed on the tasks after two restarts.

@@ -5,11 +5,14 @@ import copy
 import logging
 import math
 import os
+import signal
 import socket
 import sys
+import threading
 import time
 import traceback
-from collections.abc import Callable, Iterable, Mapping, Sequence, Sized
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence, Sized
+from types import FrameType
 from typing import Any
 
 import numpy as np
@@ -197,6 +200,32 @@ def open_connection() -> socket.socket:
     return connection
 
 
+@contextlib.contextmanager
+def report_termination(connection: socket.socket) -> Iterator[None]:
+    """Tells the brain that an exit by the program's SIGTERM handler is not due to an input."""
+    handler: Any = signal.getsignal(signal.SIGTERM)
+    if not callable(handler) or threading.current_thread() is not threading.main_thread():
+        yield
+        return
+    has_signal = False
+
+    def handle_signal(signal_number: int, frame: FrameType | None) -> None:
+        nonlocal has_signal
+        has_signal = True
+        handler(signal_number, frame)
+
+    signal.signal(signal.SIGTERM, handle_signal)
+    try:
+        yield
+    except SystemExit:
+        if not has_signal:
+            raise
+        # The brain reads the reply if a batch is running, and otherwise the exit status.
+        with contextlib.suppress(OSError):
+            protocol.send_reply(connection, {"error": "received SIGTERM"})
+        sys.exit(128 + signal.SIGTERM)
+
+
 def serve_policy(compute_chunks: PolicyFunction, example_tensors: Mapping[str, Any] | None = None,
                  example_task: Task | None = None,
                  warm_up_batch_sizes: Iterable[int] | None = None) -> None:
@@ -209,7 +238,7 @@ def serve_policy(compute_chunks: PolicyFunction, example_tensors: Mapping[str, A
     it is called again with parts of the batch. Each call gets arrays of its own, which it may
     modify.
     """
-    with open_connection() as connection:
+    with open_connection() as connection, report_termination(connection):
         try:
             settings, _ = protocol.receive_request(connection)
             worker = Worker(compute_chunks, example_tensors or {}, example_task, settings)

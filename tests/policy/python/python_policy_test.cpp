@@ -135,6 +135,16 @@ TEST_F(PythonPolicyTest, TellsATerminationFromACrash) {
   }
 }
 
+TEST_F(PythonPolicyTest, ExitBySigtermHandlerIsATermination) {
+  for (const auto& [action, expected] : {std::pair{"terminate", true}, std::pair{"exit", false}}) {
+    create_policy(make_command("sigterm_handler"));
+    ASSERT_EQ(get_error(policy->warm_up()), "");
+    const std::string error = run_batch({action});
+    ASSERT_NE(error, "");
+    EXPECT_EQ(policy->was_terminated(), expected) << error;
+  }
+}
+
 TEST_F(PythonPolicyTest, RerunsEndBeforeTheBatchTimeout) {
   create_policy(make_command("slow"), /*batch_timeout=*/6s);
   ASSERT_EQ(get_error(policy->warm_up()), "");

@@ -31,6 +31,10 @@ class ScriptedPolicy:
         action = entry.task.id if entry.task else ""
         if action == "crash":
             os.kill(os.getpid(), signal.SIGKILL)
+        elif action == "terminate":
+            signal.raise_signal(signal.SIGTERM)
+        elif action == "exit":
+            sys.exit(0)
         elif action == "hang":
             time.sleep(3600)
         elif action == "garbage":
@@ -65,6 +69,8 @@ class ScriptedPolicy:
 
 
 if __name__ == "__main__":
+    if "sigterm_handler" in sys.argv:
+        signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
     if "no_list" in sys.argv:
         serve_policy(lambda batch: None)  # type: ignore[arg-type, return-value]
     serve_policy(ScriptedPolicy().compute_chunks,
