@@ -36,6 +36,9 @@ struct PeerSender::Connection {
   TcpSocket socket;
   Endpoint endpoint;
   BrainTime handshake_deadline;
+  // The challenge is not authenticated. A brain of another cluster sends one too, and closes the
+  // connection before this time, at its first frame.
+  BrainTime authentication_deadline = BrainTime::max();
   std::array<char, kPeerHeaderBytes + kPeerChallengeBytes> input{};
   std::optional<PeerCipher> cipher;  // Present after the handshake.
   std::string output;
@@ -177,7 +180,7 @@ void PeerSender::finish_handshake(Peer& peer, const ConnectionPointer& connectio
   if (std::exchange(peer.is_unreachable, false)) {
     log_event(LogLevel::kInfo, "peer_connected", {{"peer_id", peer.id.value}});
   }
-  peer.attempt_count = 0;
+  connection->authentication_deadline = read_brain_clock() + 2 * timeout_;
   peer.challenge_timeout_count = 0;
   connection->cipher.emplace(cluster_secret_, brain_id_, peer.id, input.substr(kPeerHeaderBytes));
   // The receiver sends nothing more, so this read completes only when the connection ends.
@@ -225,7 +228,10 @@ void PeerSender::fail_connection(Peer& peer, const ConnectionPointer& connection
   ErrorCode ignored_error;
   connection->socket.set_option(asio::socket_base::linger(true, 0), ignored_error);
   close_socket(connection->socket);
-  peer.connection.reset();
+  if (read_brain_clock() >= connection->authentication_deadline) {
+    peer.attempt_count = 0;
+  }
+  peer.connection.reset();  // `connection` can be a reference to it.
   ++counters_.connection_failure_count;
   for (const Payload& payload : std::exchange(peer.queue, {})) {
     counters_.dropped_message_count += payload.message_count;

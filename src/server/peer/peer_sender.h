@@ -56,9 +56,8 @@ class PeerSender {
     std::deque<Payload> queue;
     std::size_t queued_bytes = 0;
     BrainTime next_connect_time;
-    // Both since the last complete handshake.
-    std::size_t attempt_count = 0;
-    int challenge_timeout_count = 0;
+    std::size_t attempt_count = 0;    // Since the last connection that the receiver has kept.
+    int challenge_timeout_count = 0;  // Since the last complete handshake.
     bool is_unreachable = false;
   };
 

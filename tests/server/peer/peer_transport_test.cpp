@@ -136,6 +136,23 @@ TEST_F(PeerTransportTest, TriesEachAddressOfAName) {
   EXPECT_EQ(sender.find_connected_endpoint(kReceiverId), receiver.get_endpoint());
 }
 
+TEST_F(PeerTransportTest, TriesTheNextAddressAfterABrainOfAnotherCluster) {
+  PeerReceiver other_receiver(loop, kReceiverId, generate_secret_key(),
+                              [](BrainId, std::string_view) { FAIL(); });
+  ASSERT_TRUE(other_receiver.start_listening(loopback));
+  sender.update_config(std::make_shared<ClusterConfig>(ClusterConfig{
+                           .brains = {{.id = kReceiverId,
+                                       .peer_endpoint = other_receiver.get_endpoint(),
+                                       .peer_candidates = {other_receiver.get_endpoint(),
+                                                           receiver.get_endpoint()}}}}),
+                       30s);
+  sender.send_message(kReceiverId, "dropped");
+  ASSERT_TRUE(wait_until([&] { return disconnect_count == 1; }));
+  sender.send_message(kReceiverId, "message");
+  ASSERT_TRUE(wait_until([&] { return !messages.empty() || disconnect_count > 1; }));
+  EXPECT_THAT(messages, testing::ElementsAre("message"));
+}
+
 TEST_F(PeerTransportTest, WaitsLongerForEachChallengeOfAnOverloadedPeer) {
   std::vector<TcpSocket> sockets;
   TcpListener silent_peer(loop, [&](TcpSocket socket) { sockets.push_back(std::move(socket)); });
