@@ -195,6 +195,12 @@ bool Election::has_won() const {
   return role_ == Role::kCandidate && state_.is_synced(vote_write_id_) && has_vote_majority();
 }
 
+Duration Election::get_first_reply_delay(BrainTime now) const {
+  const Duration vote_duration =
+      std::min(now - election_start_time_, get_doubled_timeout(failed_election_count_));
+  return std::max(vote_duration - state_.options.min_election_timeout, Duration{});
+}
+
 void Election::start_pre_vote(BrainTime now) {
   if (!can_campaign()) {
     // A leader answers with a removal notice, if that is the cause of the silence.

@@ -35,6 +35,9 @@ class Election {
   void start_election(BrainTime now);
 
   [[nodiscard]] bool has_won() const;
+  // For the winner: by how much its first replies can be later than the usual timeout allows. The
+  // votes are its only measurement of a round trip above the limits of Timing.
+  [[nodiscard]] Duration get_first_reply_delay(BrainTime now) const;
   [[nodiscard]] Role get_role() const { return role_; }
   [[nodiscard]] std::optional<MemberId> get_leader_id() const { return leader_id_; }
   [[nodiscard]] bool has_live_leader(BrainTime now) const { return now < leader_expiry_time_; }

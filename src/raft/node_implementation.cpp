@@ -300,9 +300,13 @@ void Node::Implementation::drain_output(BrainTime now, Output& output) {
     finish_recovery(now);
   }
   if (election.has_won()) {
+    const Duration reply_delay = election.get_first_reply_delay(now);
     election.conclude_campaign(now);
     removal_configuration.reset();
     leader.emplace(now, state, reads);
+    for (const MemberId voter_id : get_voters(state.log.get_configuration())) {
+      leader->suspend_timeout(voter_id, now + reply_delay);
+    }
   }
   if (follower_term_ != state.get_term()) {
     follower.reset();

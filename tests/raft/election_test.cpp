@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <algorithm>
 
 #include "raft/group_fixture.h"
@@ -60,6 +62,31 @@ TEST_F(ElectionTest, ElectsOverLinksAndDisksSlowerThanTheElectionTimeout) {
   const Term term = get_leader().node->get_term();
   group->run_for(10s);
   EXPECT_EQ(get_leader().node->get_term(), term);
+}
+
+TEST_F(ElectionTest, KeepsALeaderThatWasElectedOverALongRoundTrip) {
+  for (const Duration delay : {400ms, 700ms}) {
+    for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+      expect_no_violation();
+      group.emplace(GroupSettings{.seed = seed, .min_delay = delay, .max_delay = delay + 10ms});
+      group->start_stopped_members();
+      ASSERT_TRUE(wait_for_convergence(60s)) << "seed=" << seed;
+      const Term term = get_leader().node->get_term();
+      group->run_for(10s);
+      commit_commands(1);
+      EXPECT_EQ(get_leader().node->get_term(), term) << "seed=" << seed;
+    }
+  }
+}
+
+using ElectionKnownIssueTest = GroupFixture;
+
+// See journal/limit_long_round_trip.md.
+TEST_F(ElectionKnownIssueTest, RoundTripAboveTheLongestCampaignElectsNoLeader) {
+  group.emplace(GroupSettings{.min_delay = 1500ms, .max_delay = 1510ms});
+  group->start_stopped_members();
+  const bool has_leader = wait_for_leader(120s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_leader) << "no leader", "no leader");
 }
 
 TEST_F(ElectionTest, ReplacesALeaderAfterTheFollowersDisksHaveBecomeSlow) {
