@@ -46,8 +46,15 @@ TEST_F(IdempotencyKeyTest, LateCopyKeepsANewerPriority) {
   EXPECT_EQ(post_with_key("2", kPriorityPath, R"({"priority":1})")["priority"], 1);
 }
 
-TEST_F(IdempotencyKeyTest, KeyOfAnotherOrARefusedRequestSuppressesNothing) {
-  post_with_key("1", kPriorityPath, R"({"priority":1})", 404);
+TEST_F(IdempotencyKeyTest, CopyOfARefusedWriteIsRefused) {
+  const json refusal = post_with_key("1", kPriorityPath, R"({"priority":1})", 404);
+  submit_json({{"id", "a"}, {"priority", 900}});
+  EXPECT_EQ(post_with_key("1", kPriorityPath, R"({"priority":1})", 404), refusal);
+  EXPECT_EQ(get_task("a")["priority"], 900);
+  EXPECT_EQ(post_with_key("2", kPriorityPath, R"({"priority":1})")["priority"], 1);
+}
+
+TEST_F(IdempotencyKeyTest, KeyOfAnotherRequestSuppressesNothing) {
   submit_task("a");
   EXPECT_EQ(post_with_key("1", kPriorityPath, R"({"priority":1})")["priority"], 1);
   EXPECT_EQ(post_with_key("1", kPriorityPath, R"({"priority":2})")["priority"], 2);

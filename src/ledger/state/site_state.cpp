@@ -68,6 +68,10 @@ std::optional<proto::LedgerResponse> check_key_generation(
 // Returns the current state of the target of a write that has succeeded before.
 proto::LedgerResponse make_copy_response(const TaskTable& tasks, const proto::Operation& operation,
                                          const proto::WriteRecord& record) {
+  if (record.refusal_status() != 0) {
+    return make_error_response(static_cast<proto::LedgerResponse::Status>(record.refusal_status()),
+                               record.refusal_message());
+  }
   for (const std::string* task_id :
        {&operation.cancel_task().id(), &operation.set_task_priority().id(),
         &operation.retry_task().id(), &operation.resolve_task().id()}) {
@@ -189,8 +193,12 @@ proto::LedgerResponse SiteState::apply_write_once(TaskTransaction& transaction,
     operation.mutable_cancel_group()->set_after_id(previous->next_id());
   }
   proto::LedgerResponse response = apply_audited_operation(transaction, operation, time_ms);
-  if (is_ok(response)) {
+  if (is_ok(response) || response.status() == proto::LedgerResponse::STATUS_NOT_FOUND ||
+      response.status() == proto::LedgerResponse::STATUS_CONFLICT) {
+    constexpr std::size_t kMaxRefusalMessageBytes = 1024;
     proto::WriteRecord record;
+    record.set_refusal_status(response.status());
+    record.set_refusal_message(response.error_message().substr(0, kMaxRefusalMessageBytes));
     record.set_next_id(response.group().next_id());
     record.set_purged_task_count(response.purged_task_count());
     writes_.store_write(operation.write_id(), record);

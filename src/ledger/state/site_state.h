@@ -46,7 +46,7 @@ class SiteState {
   [[nodiscard]] std::uint64_t get_ledger_id() const { return history_.get_record().ledger_id(); }
 
  private:
-  // For an operation with a write_id. A copy of a write that has succeeded changes nothing.
+  // For an operation with a write_id. A copy changes nothing after a success or a final refusal.
   proto::LedgerResponse apply_write_once(TaskTransaction& transaction, proto::Operation& operation,
                                          std::int64_t time_ms);
   // Also appends the audit entry, unless the operation is refused or changes nothing.

@@ -8,7 +8,8 @@
 
 namespace fleetbrain {
 
-// The newest writes that have succeeded, by Operation.write_id. Nothing is in memory.
+// The newest writes that have succeeded or were finally refused, by Operation.write_id.
+// Nothing is in memory.
 class WriteTable {
  public:
   // Part of ledger version 4. The limit is a count, so that no clock can shorten it.
