@@ -44,13 +44,15 @@ StoredState make_restored_state(const std::vector<MemberId>& voters, const Snaps
   return state;
 }
 
-Message make_absence_reply(const Message& request, Term known_leader_term) {
+Message make_absence_reply(const Message& request, Term known_leader_term,
+                           LogPosition known_commit_position) {
   Message reply;
   reply.set_group_id(request.group_id());
   reply.set_sender_id(request.receiver_id());
   reply.set_receiver_id(request.sender_id());
   reply.set_is_sender_absent(true);
   reply.set_known_leader_term(known_leader_term);
+  encode_position(known_commit_position, *reply.mutable_known_commit_position());
   return reply;
 }
 

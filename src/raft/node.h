@@ -20,7 +20,8 @@ StoredState make_restored_state(const std::vector<MemberId>& voters, const Snaps
                                 std::uint32_t generation);
 
 // The reply of a process without a Node to a request with RaftRecoveryRequest.is_survey.
-Message make_absence_reply(const Message& request, Term known_leader_term);
+Message make_absence_reply(const Message& request, Term known_leader_term,
+                           LogPosition known_commit_position = {});
 
 std::string_view get_role_name(Role role);
 

@@ -89,6 +89,8 @@ void Recovery::declare_lost_members(const std::vector<MemberId>& member_ids) {
 
 void Recovery::record_absence(const Message& message) {
   absent_members_[MemberId{message.sender_id()}] = message.known_leader_term();
+  known_commit_positions_[MemberId{message.sender_id()}] =
+      decode_position(message.known_commit_position());
 }
 
 void Recovery::record_other_generation(const Message& message) {
@@ -148,6 +150,13 @@ RecoveryScope Recovery::get_scope() const {
     if (leader_term > state_.get_term() &&
         get_generation(leader_term) == get_generation(state_.get_term())) {
       scope.later_leader_witness = member_id;
+    }
+  }
+  for (const auto& [member_id, position] : known_commit_positions_) {
+    if (get_generation(position.term) == get_generation(state_.get_term()) &&
+        position > scope.known_commit_position) {
+      scope.known_commit_position = position;
+      scope.commit_witness = member_id;
     }
   }
   return scope;

@@ -73,7 +73,8 @@ class Recovery {
 
   MemberState& state_;
   std::set<MemberId> contacts_;
-  std::map<MemberId, Term> absent_members_;  // With RaftMessage.known_leader_term.
+  std::map<MemberId, Term> absent_members_;                 // With RaftMessage.known_leader_term.
+  std::map<MemberId, LogPosition> known_commit_positions_;  // Of absent members.
   BrainTime retry_deadline_;
   std::optional<BrainTime> seed_deadline_;  // Set while silent non-voters are waited for.
 

@@ -77,6 +77,14 @@ bool lacks_recorded_membership(const RecoveryReplies& replies, const RecoverySco
   return get_newest_configuration(replies).voter_change_count() < scope.min_voter_change_count;
 }
 
+// While a voter may still answer, the entry can be on its disk.
+bool lacks_committed_entry(const RecoveryReplies& replies, const RecoveryScope& scope) {
+  return find_most_advanced(replies).second.last_position < scope.known_commit_position &&
+         std::ranges::all_of(summarize_voters(replies).silent_ids, [&](std::uint32_t member_id) {
+           return scope.lost_members.contains(MemberId{member_id});
+         });
+}
+
 // Returns why the records do not allow these logs to serve, or an empty string.
 std::string describe_record_conflict(const RecoveryReplies& replies, const RecoveryScope& scope) {
   if (scope.has_committed_work &&
@@ -101,6 +109,13 @@ std::string describe_record_conflict(const RecoveryReplies& replies, const Recov
         "or they have been replaced; start the current replicas, or follow the recovery checklist "
         "with `fleetbrain ledger force-recover`",
         scope.later_leader_witness->value);
+  }
+  if (lacks_committed_entry(replies, scope)) {
+    return fmt::format(
+        "brain {} has known a commit at index={}, which these replicas lack, so their disks are "
+        "old; start the current replicas, or follow the recovery checklist with `fleetbrain ledger "
+        "force-recover`",
+        scope.commit_witness.value, scope.known_commit_position.index);
   }
   return scope.read_error;
 }

@@ -35,6 +35,9 @@ struct RecoveryScope {
   std::string read_error;
   // A brain without a replica that has known a leader in a later term than that of any reply.
   std::optional<MemberId> later_leader_witness;
+  // The highest of this generation that a brain without a replica has reported, and that brain.
+  LogPosition known_commit_position;
+  MemberId commit_witness;
 };
 
 // Erases each reply whose configuration another reply supersedes.

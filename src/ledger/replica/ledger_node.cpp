@@ -243,6 +243,9 @@ class LedgerNode::Implementation {
       context_.environment.deliver_prompt(item.forwarded_response().response());
     } else if (item.has_forwarded_response()) {
       proto::ForwardedResponse& forwarded = *item.mutable_forwarded_response();
+      if (forwarded.has_commit_position()) {
+        commit_positions_[site.id] = raft::decode_position(forwarded.commit_position());
+      }
       router_.handle_response(now, sender_id, forwarded.request_id(),
                               std::move(*forwarded.mutable_response()));
     } else if (item.has_leader_query()) {
@@ -273,7 +276,8 @@ class LedgerNode::Implementation {
     }
     if (supervisor == nullptr && item.raft_message().recovery_request().is_survey()) {
       *context_.outbox.add_item(sender_id, site.id).mutable_raft_message() =
-          raft::make_absence_reply(item.raft_message(), router_.get_member_hint(site.id).term());
+          raft::make_absence_reply(item.raft_message(), router_.get_member_hint(site.id).term(),
+                                   commit_positions_[site.id]);
     }
     if (supervisor != nullptr) {
       supervisor->access_replica(now, [&](Replica& replica) {
@@ -322,8 +326,11 @@ class LedgerNode::Implementation {
     set_action_id(request, forwarded.request_id());
     const std::uint32_t version =
         context_.peer_versions.find_version(now, sender_id).value_or(kLedgerVersion1);
-    LedgerCallback callback = [this, sender_id, site_id, request_id = forwarded.request_id(),
-                               version, is_repeatable = is_repeatable_write(request)](
+    const ReplicaSupervisor* supervisor = find_supervisor(site_id);
+    const auto position = supervisor != nullptr ? supervisor->find_commit_position() : std::nullopt;
+    LedgerCallback callback = [this, sender_id, site_id, position,
+                               request_id = forwarded.request_id(), version,
+                               is_repeatable = is_repeatable_write(request)](
                                   BrainTime /*now*/, proto::LedgerResponse response) {
       if (auto adapted =
               adapt_forwarded_response(sender_id, version, is_repeatable, std::move(response))) {
@@ -331,6 +338,9 @@ class LedgerNode::Implementation {
             *context_.outbox.add_item(sender_id, site_id).mutable_forwarded_response();
         reply.set_request_id(request_id);
         *reply.mutable_response() = std::move(*adapted);
+        if (position) {
+          raft::encode_position(*position, *reply.mutable_commit_position());
+        }
       }
     };
     if (auto refusal = check_forwarded_write(sender_id, version, request)) {
@@ -419,6 +429,8 @@ class LedgerNode::Implementation {
   // For the requests of all brains to this brain's replicas.
   AdmissionQueue admission_{/*max_write_pause=*/20ms};
   SupervisorMap supervisors_;
+  // The last one received, not the highest, which could be of a ledger that has been replaced.
+  std::map<SiteId, raft::LogPosition> commit_positions_;
   BrainTime min_recovery_start_time_ = BrainTime::min();
   BrainTime now_;  // Of the last input.
   std::optional<BrainTime> stop_deadline_;

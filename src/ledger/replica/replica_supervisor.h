@@ -45,6 +45,14 @@ class ReplicaSupervisor {
   [[nodiscard]] BrainTime get_next_deadline() const;
 
   [[nodiscard]] bool is_serving() const { return replica_ && replica_->is_serving(); }
+  // Empty unless this replica leads and has committed an entry of its term.
+  [[nodiscard]] std::optional<raft::LogPosition> find_commit_position() const {
+    if (!replica_ || !replica_->get_raft().is_ready_leader()) {
+      return std::nullopt;
+    }
+    const raft::Node& raft = replica_->get_raft();
+    return raft::LogPosition{raft.get_term(), raft.get_progress().commit_index};
+  }
   // True while this replica leads and another member could.
   [[nodiscard]] bool needs_handover(BrainTime now) const;
   // True once the group's leader has reported that this brain is not a member.
