@@ -85,4 +85,13 @@ bool select_reachable_address(const Endpoint& peer_endpoint, BrainConfig& brain)
   return peer_endpoint == brain.peer_endpoint;
 }
 
+bool select_robot_address(std::string_view listen_address, BrainConfig& brain) {
+  for (const Endpoint& candidate : brain.robot_candidates) {
+    if (format_endpoint(candidate) == listen_address) {
+      return std::exchange(brain.robot_endpoint, candidate) != candidate;
+    }
+  }
+  return false;
+}
+
 }  // namespace fleetbrain

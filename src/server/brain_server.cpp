@@ -91,6 +91,9 @@ class BrainServer {
     auto socket =
         DatagramSocket::open_socket(options_.robot_listen_endpoint.value_or(brain.robot_endpoint));
     RETURN_IF_ERROR(socket);
+    if (!brain.robot_name.empty()) {
+      ledger_.announce_robot_endpoint((*socket)->get_endpoint());
+    }
     ChunkServiceOptions options{cluster_, brain.id, config_.cluster_secrets, *std::move(socket)};
     std::vector<std::filesystem::path> hidden_directories;
     if (options_.isolates_policy) {
@@ -195,6 +198,9 @@ class BrainServer {
         }
       }
       has_changed |= apply_resolved_names(*names, config_.file.cluster);
+    }
+    for (BrainConfig& brain : config_.file.cluster.brains) {
+      has_changed |= select_robot_address(ledger_.get_robot_listen_address(brain.id), brain);
     }
     if (has_changed) {
       log_event(LogLevel::kInfo, "addresses_changed");

@@ -84,7 +84,19 @@ void LedgerService::begin_graceful_stop() {
   schedule_timeout();
 }
 
+void LedgerService::announce_robot_endpoint(const Endpoint& endpoint) {
+  robot_listen_addresses_[brain_id_] = format_endpoint(endpoint);
+}
+
+std::string_view LedgerService::get_robot_listen_address(BrainId brain_id) const {
+  const auto entry = robot_listen_addresses_.find(brain_id);
+  return entry == robot_listen_addresses_.end() ? std::string_view() : entry->second;
+}
+
 void LedgerService::send_peer_message(BrainId receiver_id, proto::PeerMessage message) {
+  if (const std::string_view address = get_robot_listen_address(brain_id_); !address.empty()) {
+    message.set_robot_listen_address(address.data(), address.size());
+  }
   message.SerializeToString(&message_buffer_);
   sender_.send_message(receiver_id, message_buffer_);
 }
@@ -203,6 +215,9 @@ void LedgerService::handle_peer_message(BrainId sender_id, std::string_view byte
   if (message.next_message_bytes() > 0 || message.awaited_message_bytes() > 0) {
     transit_peer_ids_.insert(sender_id);
     silence_timer_.schedule_by(now + sender_.get_timeout());
+  }
+  if (!message.robot_listen_address().empty()) {
+    robot_listen_addresses_[sender_id] = message.robot_listen_address();
   }
   if (message.has_probe_time_ns()) {
     proto::PeerMessage echo = make_empty_peer_message();

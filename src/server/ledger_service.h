@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <set>
 #include <string>
@@ -34,6 +35,10 @@ class LedgerService final : public LedgerClient, private LedgerEnvironment {
   [[nodiscard]] std::vector<MinKeyGeneration> load_recorded_key_generations() const;
   // The other members of this brain's replicas to which PeerLinkMonitor finds a usable link.
   [[nodiscard]] std::set<BrainId> list_connected_members(BrainTime now) const;
+  // Every later message to a peer carries `endpoint`.
+  void announce_robot_endpoint(const Endpoint& endpoint);
+  // The last address that `brain_id`, which may be this brain, has announced, or an empty string.
+  [[nodiscard]] std::string_view get_robot_listen_address(BrainId brain_id) const;
   void set_prompt_handler(PromptHandler handler) { handle_prompt_ = std::move(handler); }
 
   [[nodiscard]] const LedgerNode& get_node() const { return node_; }
@@ -79,6 +84,7 @@ class LedgerService final : public LedgerClient, private LedgerEnvironment {
   LoopTimer silence_timer_;
   LoopTimer probe_timer_;
   PeerLinkMonitor links_;
+  std::map<BrainId, std::string> robot_listen_addresses_;
   std::set<BrainId> transit_peer_ids_;  // Those with a large message since they were last silent.
   PromptHandler handle_prompt_ = [](const proto::LedgerResponse&) {};
   bool is_timeout_posted_ = false;
