@@ -215,8 +215,10 @@ void Router::handle_leader_info(BrainTime now, BrainId sender_id, SiteId site_id
   if (!is_from_leader) {
     route.forget_leader(now, sender_id);
   }
-  // A term that no leader reached must not hide a live leader permanently.
-  if (info.term() < route.term && !(is_from_leader && !route.leader_id)) {
+  // A term that no leader reached, or that of a replaced history, must not hide a live leader
+  // permanently.
+  const bool lacks_live_leader = !route.leader_id || route.query_count > kFastQueryCount;
+  if (info.term() < route.term && !(is_from_leader && lacks_live_leader)) {
     return;
   }
   if (!info.members().empty()) {

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "ledger/replica/outbox.h"
 #include "ledger/replica/test_cluster.h"
 
 namespace fleetbrain {
@@ -35,6 +36,20 @@ TEST_F(RouterTest, EveryBrainReachesTheLeader) {
     EXPECT_LT(measure_submission(index, prefix), 5ms);
     expect_tasks(cluster, (index + 1) % 5, prefix, 1);
   }
+}
+
+TEST_F(RouterTest, ReplacesASilentLeaderByOneOfALowerTerm) {
+  constexpr std::uint32_t kSilentLeader = 3;
+  cluster.kill_brain(kSilentLeader);
+  proto::PeerMessage message;
+  message.set_format_version(kPeerFormatVersion);
+  proto::PeerItem& item = *message.add_items();
+  item.set_site_id(TestCluster::kSiteId.value);
+  item.mutable_leader_info()->set_term(cluster.get_status(leader).term + 10);
+  item.mutable_leader_info()->set_leader_id(kSilentLeader);
+  cluster.get_node(kClient).handle_peer_message(cluster.get_time(), BrainId{kSilentLeader},
+                                                message);
+  EXPECT_EQ(cluster.call_ledger(kClient, make_get_request("a0")).status(), Response::STATUS_OK);
 }
 
 TEST_F(RouterTest, RequestFollowsTheElectionAfterASilentCrash) {
