@@ -7,4 +7,4 @@
 - **Failed attempt:** one count for both roles. The timeouts then grew twice as fast, and the first election on a 400 ms
   round trip exceeded the 5 s of `ElectsOverLinksAndDisksSlowerThanTheElectionTimeout`.
 - **Tests:** `ElectionTest.ReplacesALeaderAfterTheFollowersDisksHaveBecomeSlow`, and the case of this name.
-- **Cost:** after several failed elections, a candidate's crash is noticed up to 2.4 s later. Syncs above that still elect no leader.
+- **Cost:** after several failed elections, a candidate's crash is noticed up to 2.4 s later. The bound is [now 4.8 s](bug_cold_start_with_slow_syncs.md).

@@ -17,4 +17,4 @@ for them, by the time that its votes took beyond 150 ms. No measurement is kept,
 `ElectionTest.KeepsALeaderThatWasElectedOverALongRoundTrip` has round trips of 0.8 s and 1.4 s; without the change, the first did not converge in 60 s.
 `peer_timeout_ms` must still exceed two round trips.
 
-**Left.** A candidate waits at most 2.4 s for its votes: `ElectionKnownIssueTest`. Writes would time out at such a round trip anyway.
+**Left.** A candidate waits about 5 s at most for its votes: `ElectionKnownIssueTest`. Writes would time out at such a round trip anyway.

@@ -240,7 +240,7 @@ void Election::start_election(BrainTime now) {
 // Doubles with each failure, so that an election also ends on a network or disk that is slower
 // than any measurement so far.
 Duration Election::get_doubled_timeout(int failure_count) const {
-  constexpr int kMaxDoublingCount = 4;
+  constexpr int kMaxDoublingCount = 5;
   return state_.options.min_election_timeout * (1 << std::min(failure_count, kMaxDoublingCount));
 }
 

@@ -79,11 +79,20 @@ TEST_F(ElectionTest, KeepsALeaderThatWasElectedOverALongRoundTrip) {
   }
 }
 
+// A healthy replica's sync takes up to 1.5 s, and a vote can wait for two.
+TEST_F(ElectionTest, ElectsALeaderIfAVoteTakesThreeSecondsToSync) {
+  start_group({.voter_count = 3});
+  get_follower(1).extra_sync_delay = 3s;
+  get_follower(2).extra_sync_delay = 3s;
+  group->stop_member(get_leader(), /*closes_connections=*/true);
+  EXPECT_TRUE(wait_for_leader(120s));
+}
+
 using ElectionKnownIssueTest = GroupFixture;
 
 // See journal/limit_long_round_trip.md.
 TEST_F(ElectionKnownIssueTest, RoundTripAboveTheLongestCampaignElectsNoLeader) {
-  group.emplace(GroupSettings{.min_delay = 1500ms, .max_delay = 1510ms});
+  group.emplace(GroupSettings{.min_delay = 3000ms, .max_delay = 3010ms});
   group->start_stopped_members();
   const bool has_leader = wait_for_leader(120s);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_leader) << "no leader", "no leader");
