@@ -31,3 +31,6 @@ The shorter intervals also raised those late chunks, to 5.0%, and were left out.
 foreign journal, and showed no gain.
 
 **Cost.** At horizons above 1 s, held and idle arms send more requests, and a stall moves robots sooner. Routes above 125 ms carry larger requests.
+
+**A regression on the way.** Discounting old round trips also applied to camera arms at power-on, whose queue comes and goes. Sweep seed 83 then violated P5,
+as did 3 of 8 reruns of its power-on, against none before. The rule now needs a reply of the owner and requests of one packet. Seed 83 passes P5 again, but 2 of those 8 reruns do not.

@@ -68,9 +68,7 @@ void ChunkSession::handle_timeout(RobotTime now) {
       schedule_retry(now);
     }
   }
-  // The next chunk's start allows for a delay that has ended, so a new chunk would precede it.
-  if (cycle_.get_newest_sequence() == publisher_.get_newest_header().sequence &&
-      get_gap_end() > now + timing_.get_hold_time() + timing_.get_margin() + kMaxRecoveryStep / 2) {
+  if (timing_.is_next_start_outdated(now)) {
     cycle_.schedule_retry();
   }
   // A reply that has waited for a paused process is no sample, so the probes continue.

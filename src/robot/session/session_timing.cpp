@@ -48,14 +48,16 @@ bool SessionTiming::record_probe_reply(RobotTime now, RobotTime send_time) {
   }
   probe_time_ = send_time;
   return !path_.has_sample() || now >= publisher_.get_coverage_end() ||
-         now + kMaxRecoveryStep < publisher_.get_gap_end() || has_delay_ended(now - send_time);
+         (can_discount_old_samples() &&
+          (now + kMaxRecoveryStep < publisher_.get_gap_end() || has_delay_ended(now - send_time)));
 }
 
 // A round trip beyond the horizon measures an outage, or a pause of the brain.
 void SessionTiming::add_round_trip(RobotTime now, Duration round_trip) {
   if (round_trip <= horizon_) {
-    path_.add_sample(now, std::max(round_trip, 0ns),
-                     is_in_fallback(now) || has_delay_ended(round_trip));
+    path_.add_sample(
+        now, std::max(round_trip, 0ns),
+        can_discount_old_samples() && (is_in_fallback(now) || has_delay_ended(round_trip)));
   }
 }
 
@@ -95,6 +97,12 @@ Duration SessionTiming::choose_reply_timeout(RobotTime now, bool is_fragmented) 
   const Duration confirmation_time = std::max(get_failover_deadline() - now, 2 * get_round_trip());
   return (can_confirm && confirmation_time < turnaround / 2 ? confirmation_time : turnaround) +
          get_margin() - get_round_trip();
+}
+
+bool SessionTiming::is_next_start_outdated(RobotTime now) const {
+  return can_discount_old_samples() &&
+         cycle_.get_newest_sequence() == publisher_.get_newest_header().sequence &&
+         publisher_.get_gap_end() > now + hold_time_ + get_margin() + kMaxRecoveryStep / 2;
 }
 
 // A lost chunk can be resent until the coverage ends, so each probe halves the remaining time.

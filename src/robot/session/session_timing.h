@@ -52,6 +52,9 @@ class SessionTiming {
     return is_in_fallback(now) && is_route_long();
   }
   [[nodiscard]] Duration choose_reply_timeout(RobotTime now, bool is_fragmented) const;
+  // The gap before the next chunk allows for a delay that has ended, so a new chunk would precede
+  // that one.
+  [[nodiscard]] bool is_next_start_outdated(RobotTime now) const;
   // From a probe's reply that shows a pending request to the next probe.
   [[nodiscard]] Duration choose_pending_timeout(RobotTime now) const;
 
@@ -70,6 +73,11 @@ class SessionTiming {
   }
   [[nodiscard]] bool is_in_fallback(RobotTime now) const {
     return now >= publisher_.get_coverage_end() || now < publisher_.get_gap_end();
+  }
+  // Large requests, and robots that power on together, build queues that come and go. One short
+  // round trip then does not show that a delay has ended.
+  [[nodiscard]] bool can_discount_old_samples() const {
+    return has_hold_time_ && !link_.is_request_fragmented();
   }
   [[nodiscard]] bool has_delay_ended(Duration round_trip) const {
     return round_trip + 2 * kMaxRecoveryStep < path_.get_likely_round_trip();
