@@ -24,11 +24,17 @@ class ClockMapping {
       window_end_ = arrival_time;
     }
     if (arrival_time >= window_end_) {
+      previous_offset_ = minimum_ == Duration::max() ? minimum_ : offset_;
       previous_minimum_ = std::exchange(minimum_, Duration::max());
       window_end_ = arrival_time + kWindow;
     }
     minimum_ = std::min(minimum_, arrival_time.time_since_epoch() - send_time.time_since_epoch());
     offset_ = std::min(minimum_, previous_minimum_);
+  }
+  // How much the expiry of samples has delayed the mapping since `time`, which is within a window.
+  [[nodiscard]] Duration get_step_since(BrainTime time) const {
+    const bool has_stepped = time < window_end_ - kWindow && offset_ > previous_offset_;
+    return has_stepped ? offset_ - previous_offset_ : 0ns;
   }
   [[nodiscard]] BrainTime to_brain_time(RobotTime time) const {
     return BrainTime{time.time_since_epoch() + offset_};
@@ -45,6 +51,7 @@ class ClockMapping {
   Duration minimum_ = Duration::max();
   Duration previous_minimum_ = Duration::max();
   Duration offset_{};
+  Duration previous_offset_ = Duration::max();  // At the end of the previous window.
 };
 
 enum class ServiceState : std::uint8_t {

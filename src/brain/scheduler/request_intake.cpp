@@ -24,8 +24,10 @@ RequestContext make_request_context(BrainTime arrival_time, const Endpoint& sour
   // The bounds matter only if the mapping is of another boot, or the robot's clock has jumped.
   const BrainTime origin_time = std::clamp<BrainTime>(robot.clock.to_brain_time(observation_time),
                                                       first_packet_time - 1min, first_packet_time);
+  // The robot has measured its round trip with the previous mapping until a newer reply arrives.
   const Duration round_trip =
-      request.round_trip_ns() > 0 ? Duration{request.round_trip_ns()} : min_delay / 4;
+      (request.round_trip_ns() > 0 ? Duration{request.round_trip_ns()} : min_delay / 4) +
+      (request.has_max_delay_ns() ? robot.clock.get_step_since(arrival_time - horizon) : 0ns);
   const Duration extra_margin = 1us * request.extra_margin_us();
   // Both directions share the access point, so an unusual uplink delay predicts a downlink delay.
   const Duration queueing_delay = std::max(first_packet_time - origin_time - round_trip / 2, 0ns);
