@@ -1,53 +1,43 @@
 # Fuzzer failures that are not fixed
 
-## Seeds 1 to 3,000
+## Rate
 
-One fails in release 0.4.0. A seed's history changes with the code, so a seed that passes shows no fix. Shortly before the last
-changes to the scheduler, 39 of 12,000 fresh seeds failed, all by P4, P5 or P8.
+Seeds 900000001-900008000, before and after [the ported rules for P4](bug_slow_recovery_on_long_routes.md):
 
-| Seed | State | What the history shows |
+| Finding | Before | After |
 |---|---|---|
-| 2938 | P4: 2,015 ms. Its scenario failed 40 of 200 reruns, and 42 on 0.3.0 | A robot boots with an empty journal, on a round trip of 320 ms, while two of three brains are partitioned. Its grants take 1.4 s, its first request 0.3 s more, and the chunk 0.4 s |
-| 1802, 1856 | P8: one batch too many; they pass only by their timing | A slow input fails twice on a brain that has just restarted, and once on its next owner. That brain restarts too, and runs it twice more |
-| 1986, 2554 | P4; they pass, although no change was aimed at the forced ledger's grants | The first request after a forced recovery goes to a brain that is still down, and the next follows about 2 s later |
+| P8: one batch too many | 17 | 15 |
+| P4 | 10 | 9 |
+| P5: late chunks | 0 | 1, [fixed since](bug_clock_mapping_step.md) |
+| Recoveries above 1.7 s, violations included | 63 | 41 |
 
-Rules that should fix them; none was tried on this code:
+**The rate of violations did not fall measurably,** although the traced scenarios pass. A seed's history changes with the code, so a seed that passes
+shows no fix. `.ci/expected_failures.txt` lists the failures among CI's seeds 1 to 3,000.
 
-- **2938:** a boot on a long route needs fewer round trips, and tries the next brain without waiting for a silent one.
-- **1802, 1856:** the robot counts its input's failures across owners and their restarts, and names the one process that may run a trial.
-- **1986, 2554:** a new generation grants only brains that have reported to it.
+The two runs also had three findings of P3 with reused ids, and one position jump (900005260). They preceded other fixes to retention and motion.
+Two of the three, 900003553 and 900004286, were rerun after those, and passed on 16 values of `seed` each. Their causes were not traced.
 
-Seeds 245, 1249, 1454, 1873 and 2625 fail on 0.3.0 and pass now. No change was aimed at them, so their causes count as open.
+## Causes
 
-## Other bugs that commit 1cf4112 records
+The named scenarios are expected failures in `tests/sim/virtual/regressions/`.
 
-That commit was never released. Its `journal/recovery_tail.md`, `fault_isolation.md` and `fuzzing.md` have the traces, the fixes
-and further causes, and its `tests/sim/virtual/regressions/` has these scenarios. Each violates the promise on both 0.3.0 and
-04370ff; they were not rerun later. The causes are as recorded there.
+| Promise | Seeds or scenario | Cause | Attempt, or a rule that should fix it |
+|---|---|---|---|
+| P8 | `move_before_failure_is_known_609572`, `trial_on_two_owners_603163`, 900002759, 900004978 | The robot changes owner before its input's result is known | Not ported: in commit 1cf4112 the robot counts its input's failures across owners, which changes the protocol |
+| P8 | 900000429, 900002413, 900002494, 900007239 | A slow input's first quarantine lasts one period, and a kill or a pause then hides the next trial's result | [An excused trial no longer passes](bug_long_batch_passes_trial.md); 900007239 still fails. A full first quarantine held healthy arms in 1cf4112 |
+| P8 | 900002703, 900003967 | Several workers run inputs of one robot at once | None tried |
+| P4 | `loss_after_boot_on_long_route_500006952`, 2938 | A boot, a probe and a chunk take a long round trip each | Measuring the round trip during the boot fixed the scenario, but [made chunks late at a power-on](bug_slow_recovery_on_long_routes.md#measurements) |
+| P4 | 900000658 | The robot serves a quarantine while the checker expects its return | None tried |
+| P5 | `one_task_at_a_time`, 3 of 12 seeds | A brain that has run only batches of one admits one task at a time | Not ported: in 1cf4112 the brain also reports its throughput with batches of one |
 
-| Scenario | Violation on 04370ff | Cause |
-|---|---|---|
-| `zombie_reply_lowers_base_delay_500175205` | P4: 7.2 s | A former owner's chunk lowers the base delay, so every probe seems to meet a queue |
-| `loss_after_boot_on_long_route_500006952` | P4: 3.0 s | A boot, a probe and a lost chunk take 300 ms each |
-| `slow_first_batch_after_restart`, `stall_at_long_horizon` | P4: 2.6 s, 2.3 s | A stalled owner is detected late |
-| `standby_reply_discarded_500069396` | P4: 2.5 s | The owner's report that it cannot serve discards the standby's replies |
-| `hold_after_give_back_500001219` | P4: 2.5 s | The simulated arm stays active after it gives a task back; a bug of the simulator |
-| `pause_taken_for_round_trip_500000560`, `pause_before_first_probe_reply_500279106` | P4: 2.1 s, 2.01 s | A pause of the robot inflates or voids a measured round trip |
-| `start_delay_outlives_bad_wifi_500007499` | P4: 2.03 s | Round trips from bad Wi-Fi delay the first chunks after it |
-| `idle_rate_surge_711201` | P5: 62 of 721 chunks are late | One access point's outage raises the idle rate, which overloads the other |
-| `move_before_failure_is_known_609572`, `trial_on_two_owners_603163` | P8: one batch too many | The robot changes owner before its input's result is known |
+The other violations of P4 were not traced: 900000703, 900003100, 900003107, 900003357, 900005820, 900006778, 900007130 and 900007365.
+Commit 1cf4112 was never released. Its `journal/recovery_tail.md`, `fault_isolation.md` and `fuzzing.md` have further causes, such as a first request after a
+forced recovery that goes to a brain that is still down.
 
-One run of each passes on 04370ff:
-
-| Seed or scenario | Cause |
-|---|---|
-| 400146065, `zone_starved_of_capacity_500197901` | A pinned task, or a zone's task, starves while other robots take each free slot of the brain. [Fixed](bug_labeled_task_starves_on_full_brain.md) within a site |
-| `one_task_at_a_time` | A brain that has run only batches of one admits one task at a time |
-| `clock_mapping_step` | Each expiry of the clock mapping's samples makes chunks late |
-| `pacing_outlives_bad_wifi_2625`, `scene_change_of_a_shed_robot`, `request_gap_delays_failover` | Link control's gaps outlast a fault, or delay a failover |
-| `replayed_replies_of_a_failed_owner`, `reference_probes_of_slow_rounds` | Replayed replies, or probes of dead brains, delay a failover |
+Arms also need over 2 s to return after [stalls that were more than 0.5 s apart](bug_arms_stay_shed_after_stalls.md). That has no test.
+Tasks with labels that starve on a full brain are [fixed](bug_labeled_task_starves_on_full_brain.md) only within a site.
 
 ## Scenarios
 
-Since the changes to the scheduler and to fault isolation, `grey_failures` misses its limit on seed 2, and `jittery_accelerator_working` misses
-by more on seed 4 (960 ppm, from 724). The latter is [traced with the other misses of the scheduler](open_scheduler_scenario_misses.md). `long_wan_crash` is marginal on seed 2: it took 1,318 and 1,325 ms against 1,300 on earlier commits.
+`contended_two_streams` misses its rate on seed 2 (8.93 Hz against 9), which was not traced. `grey_failures` passes on seed 2 now, although no change was aimed at it.
+The power-on of workload sweep seed 83 is marginal for P5. The scheduler's misses have [their own traces](open_scheduler_scenario_misses.md).
