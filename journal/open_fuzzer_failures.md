@@ -37,6 +37,13 @@ forced recovery that goes to a brain that is still down.
 Arms also need over 2 s to return after [stalls that were more than 0.5 s apart](bug_arms_stay_shed_after_stalls.md). That has no test.
 Tasks with labels that starve on a full brain are [fixed](bug_labeled_task_starves_on_full_brain.md) only within a site.
 
+## After a reinstatement
+
+`consumer_rereads_events_690.toml` was run with the seeds 690 and 1 to 30. Neither finding was traced.
+
+- **P3 on seeds 12, 16 and 26:** a task was picked, and the event feed lacks that. They fail with and without the step of the clock mapping.
+- **P4 on seeds 690 and 18:** 39 and 35 tasks stay open after the faults. That step changed their histories, which passed before. The first is an expected failure.
+
 ## Scenarios
 
 `contended_two_streams` misses its rate on seed 2 (8.93 Hz against 9), which was not traced. `grey_failures` passes on seed 2 now, although no change was aimed at it.
