@@ -50,7 +50,9 @@ Result<> PythonPolicy::warm_up() {
   if (std::optional<PolicyInput> input = std::exchange(failed_reference_, std::nullopt)) {
     const auto fault = run_reference(*input, timeout);
     RETURN_IF_ERROR(fault);
-    if (!*fault) {
+    if (*fault) {
+      references_.suspend_checks(read_brain_clock());
+    } else {
       references_.add_input(*std::move(input));
     }
   }
@@ -68,8 +70,7 @@ Result<> PythonPolicy::compute_chunks(std::span<const PolicyInput> inputs,
     return {};
   }
   const auto fault = run_reference(*reference, settings_.batch_timeout);
-  if (fault && !*fault) {
-    references_.record_success(read_brain_clock());
+  if (fault && references_.record_check(read_brain_clock(), *fault)) {
     return {};
   }
   failed_reference_ = references_.take_input();

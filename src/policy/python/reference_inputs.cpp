@@ -10,6 +10,9 @@ constexpr std::size_t kReferenceCount = 2;
 constexpr Duration kReferenceUpdateInterval = 1s;
 // Bounds the extra calls that a run of bad tasks causes.
 constexpr Duration kReferenceCheckInterval = 1s;
+// Bounds the restarts of a policy that raises on the inputs of finished tasks.
+constexpr Duration kSuspensionDuration = std::chrono::hours(1);
+constexpr int kMaxOtherExceptionCount = 2;
 
 bool has_same_robot(const PolicyInput& left, const PolicyInput& right) {
   return left.site_id == right.site_id && left.robot_id == right.robot_id;
@@ -28,6 +31,7 @@ const PolicyInput* ReferenceInputs::handle_batch(BrainTime now, std::span<const 
   for (std::size_t index = 0; index < inputs.size(); ++index) {
     if (inputs[index].task && std::ranges::count(faults, index, &InputFault::input_index) == 0) {
       has_task_chunk = true;
+      other_exception_count_ = 0;
       update_inputs(now, inputs[index]);
     }
   }
@@ -49,9 +53,21 @@ const PolicyInput* ReferenceInputs::handle_batch(BrainTime now, std::span<const 
   return nullptr;
 }
 
-void ReferenceInputs::record_success(BrainTime now) {
+bool ReferenceInputs::record_check(BrainTime now, const std::optional<InputFault>& fault) {
+  // A broken process tends to repeat one message. Another can mean that the data of the
+  // reference's task has been deleted, so it counts only if it recurs while no task succeeds.
+  if (fault && (fault->message == pending_failure_.message ||
+                ++other_exception_count_ > kMaxOtherExceptionCount)) {
+    other_exception_count_ = 0;
+    return false;
+  }
   checked_failure_ = pending_failure_;
   next_check_time_ = now + kReferenceCheckInterval;
+  return true;
+}
+
+void ReferenceInputs::suspend_checks(BrainTime now) {
+  next_check_time_ = now + kSuspensionDuration;
 }
 
 PolicyInput ReferenceInputs::take_input() {

@@ -14,11 +14,14 @@ namespace fleetbrain {
 class ReferenceInputs {
  public:
   // Returns the input that must run before the batch's exceptions are blamed on its inputs, or
-  // nullptr. The caller then calls record_success or take_input.
+  // nullptr. The caller then calls record_check.
   const PolicyInput* handle_batch(BrainTime now, std::span<const PolicyInput> inputs,
                                   std::span<const InputFault> faults);
-  // The input that handle_batch returned has not raised.
-  void record_success(BrainTime now);
+  // `fault` is the exception of the input that handle_batch returned. Returns false if it shows
+  // that the process is broken; the caller then calls take_input.
+  bool record_check(BrainTime now, const std::optional<InputFault>& fault);
+  // A new process has raised on a reference too, so a restart does not help.
+  void suspend_checks(BrainTime now);
   // Removes the input that handle_batch returned.
   PolicyInput take_input();
   void add_input(PolicyInput input);
@@ -40,7 +43,9 @@ class ReferenceInputs {
   BrainTime next_check_time_ = BrainTime::min();
   std::size_t selected_index_ = 0;
   TaskFailure pending_failure_;
-  std::optional<TaskFailure> checked_failure_;  // A reference input has succeeded after it.
+  std::optional<TaskFailure> checked_failure_;  // A reference input has run after it.
+  // The references that have raised with another message than the task, since a task succeeded.
+  int other_exception_count_ = 0;
 };
 
 }  // namespace fleetbrain

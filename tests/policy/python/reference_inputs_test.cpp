@@ -95,6 +95,37 @@ TEST_F(ReferenceInputsTest, ReferenceThatANewProcessRefusesCausesOneRestart) {
   EXPECT_TRUE(policy->warm_up());
   EXPECT_EQ(run_task(1, "second", "raise"), "");
   std::filesystem::remove(path);
+  // Further references that expire cause none.
+  ASSERT_EQ(run_task(0, path), "");
+  std::ofstream(path).close();
+  EXPECT_EQ(run_task(1, "third", "raise"), "");
+  std::filesystem::remove(path);
+}
+
+TEST(ReferenceCheckTest, AnotherMessageCountsOnlyIfItRecursWhileNoTaskSucceeds) {
+  ReferenceInputs references;
+  BrainTime now{};
+  const auto run_good_task = [&] {
+    const PolicyInput input = make_policy_input(0, "good", "null");
+    references.handle_batch(now, {&input, 1}, {});
+  };
+  const auto check_bad_task = [&](const std::string& task_id) {
+    const PolicyInput input = make_policy_input(1, task_id, "null");
+    InputFault fault;
+    fault.has_raised = true;
+    fault.message = "no data for " + task_id;
+    now += 2s;
+    EXPECT_NE(references.handle_batch(now, {&input, 1}, {&fault, 1}), nullptr);
+    fault.message = "no data for good";
+    return references.record_check(now, fault);
+  };
+  run_good_task();
+  EXPECT_TRUE(check_bad_task("a"));
+  EXPECT_TRUE(check_bad_task("b"));
+  run_good_task();
+  EXPECT_TRUE(check_bad_task("c"));
+  EXPECT_TRUE(check_bad_task("d"));
+  EXPECT_FALSE(check_bad_task("e"));
 }
 
 }  // namespace
