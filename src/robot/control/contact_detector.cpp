@@ -48,10 +48,7 @@ TICK_CODE void ContactDetector::update_widths(double measured_width,
   has_contact_ = has_signal ? holding_signal_ == true : is_stalled;
   is_settling_ = is_closing() && !has_contact_ && (has_signal || error > rounding_error_);
   // A soft item expands during an opening, which a lagging width does not show yet.
-  remaining_pressing_time_ =
-      is_pressing() ? response_time_ : remaining_pressing_time_ - tick_period_;
-  may_press_ = type_ == GripSensorType::kWidth &&
-               (is_pressing() || (is_opening() && remaining_pressing_time_ > 0ns));
+  may_press_ = type_ == GripSensorType::kWidth && (is_pressing() || (may_press_ && is_opening()));
 }
 
 TICK_INLINE void ContactDetector::update_timer(ClosingTimer& timer, bool has_closed,

@@ -83,7 +83,6 @@ class ContactDetector {
   ClosingTimer closing_;
   ClosingTimer stroke_;
   Duration remaining_opening_time_{};
-  Duration remaining_pressing_time_{};  // Of response_time_, since is_pressing was last true.
 };
 
 }  // namespace fleetbrain

@@ -1,8 +1,10 @@
 #include "robot/control/gripper_set.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <array>
+#include <deque>
 
 #include "motion/interpolation.h"
 
@@ -42,7 +44,12 @@ class TwoGripperTest : public testing::Test {
   void follow_chunk(Duration end_offset, ClosingRule rule) {
     for (; chunk_offset < end_offset; chunk_offset += options.tick_period) {
       const JointState command = limiter.get_command();
-      const Positions measured{command.positions[0], std::max(command.positions[1], 0.04),
+      left_widths.push_back(command.positions[1] +
+                            left_item_stiffness * std::max(0.04 - command.positions[1], 0.0));
+      if (left_widths.size() > left_delay_tick_count + 1) {
+        left_widths.pop_front();
+      }
+      const Positions measured{command.positions[0], left_widths.front(),
                                std::max(command.positions[2], 0.04)};
       for (const std::size_t joint : {1, 2}) {
         grippers.set_holding_signal(joint, command.positions[joint] < 0.04 && !has_signal_dropout);
@@ -67,6 +74,9 @@ class TwoGripperTest : public testing::Test {
   RobotTime now;
   ClosingRefusal refusal;
   bool has_signal_dropout = false;
+  double left_item_stiffness = 1;  // The fraction of the commanded compression that it resists.
+  std::size_t left_delay_tick_count = 0;
+  std::deque<double> left_widths;
 };
 
 class SharedItemTest : public TwoGripperTest {
@@ -136,7 +146,39 @@ TEST_F(TwoGripperTest, OneOfTwoSimultaneousClosingsRunsAndTheOtherAfterItsReleas
   EXPECT_NEAR(get_command(2), 0.02, 1e-4);
 }
 
-TEST_F(TwoGripperTest, SlowOpeningOfAnEmptyGripperDoesNotBlockTheOther) {
+// During the opening, the lagging width is below the command although the item is still held.
+TEST_F(TwoGripperTest, RelaxedGripOnASoftItemBlocksTheOtherGripper) {
+  left_item_stiffness = 0.04;
+  left_delay_tick_count = 90ms / options.tick_period;
+  move_joints({0, 0.07, 0.07}, ClosingRule::kNoTask);
+  grippers.start_permit();
+  move_joints({0, 0, 0.07}, ClosingRule::kNone);
+  start_chunk({{0, 0, 0.03}, {0, 0.01, 0.03}, {0, 0.02, 0.03}, {0, 0.03, 0.03}});
+  chunk.trajectory.velocities[4] = chunk.trajectory.velocities[7] = 0.05F;
+  follow_chunk(2s, ClosingRule::kNone);
+  EXPECT_NEAR(get_command(1), 0.03, 1e-4);
+  EXPECT_NEAR(get_command(2), 0.07, 1e-4);
+  EXPECT_EQ(refusal.rule, ClosingRule::kOtherGripper);
+  move_joints({0, 0.07, 0.03}, ClosingRule::kNone);
+  EXPECT_NEAR(get_command(2), 0.03, 1e-4);
+}
+
+TEST_F(TwoGripperTest, GripperThatLostItsItemBlocksTheOtherUntilItOpens) {
+  move_joints({0, 0.07, 0.07}, ClosingRule::kNoTask);
+  grippers.start_permit();
+  move_joints({0, 0.02, 0.07}, ClosingRule::kNone);
+  left_item_stiffness = 0;
+  move_joints({0, 0.02, 0.03}, ClosingRule::kNone);
+  EXPECT_NEAR(get_command(2), 0.07, 1e-4);
+  EXPECT_EQ(refusal.rule, ClosingRule::kOtherGripper);
+  move_joints({0, 0.023, 0.03}, ClosingRule::kNone);
+  EXPECT_NEAR(get_command(2), 0.03, 1e-4);
+}
+
+using TwoGripperKnownIssueTest = TwoGripperTest;
+
+// See journal/bug_opening_gripper_blocks_other.md.
+TEST_F(TwoGripperKnownIssueTest, SlowOpeningOfAnEmptyGripperBlocksTheOther) {
   move_joints({0, 0.07, 0.07}, ClosingRule::kNoTask);
   grippers.start_permit();
   move_joints({0, 0.02, 0.07}, ClosingRule::kNone);
@@ -147,6 +189,8 @@ TEST_F(TwoGripperTest, SlowOpeningOfAnEmptyGripperDoesNotBlockTheOther) {
   }
   start_chunk(waypoints);
   follow_chunk(1500ms, ClosingRule::kNone);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(get_command(2), 0.03, 1e-4) << "blocked", "blocked");
+  follow_chunk(4s, ClosingRule::kNone);
   EXPECT_NEAR(get_command(2), 0.03, 1e-4);
 }
 

@@ -44,8 +44,9 @@ struct CheckCounts {
 };
 
 // kStep plans random widths at full speed. kGradual plans widths near the items, at random speeds
-// and with noise, and its holding signals need a compression of 2 to 4%.
-enum class PolicyType : std::uint8_t { kStep, kGradual };
+// and with noise, and its holding signals need a compression of 2 to 4%. kRelaxing is kGradual
+// with width sensors and soft items, which it compresses to random widths.
+enum class PolicyType : std::uint8_t { kStep, kGradual, kRelaxing };
 
 class TwoGripperRun {
  public:
@@ -57,9 +58,12 @@ class TwoGripperRun {
     for (Gripper& gripper : grippers_) {
       gripper.joint = options_.joints.size();
       gripper.driver = kDriverCases[random_() % kDriverCases.size()];
+      if (policy_type_ == PolicyType::kRelaxing) {
+        gripper.driver = {kWidth};
+      }
       gripper.model = {.servo_gain = random_.draw_uniform(0.3, 1),
                        .delay_tick_count = random_() % (kMaxLatency / kTickPeriod)};
-      if (policy_type_ == PolicyType::kGradual) {
+      if (policy_type_ != PolicyType::kStep) {
         gripper.model.min_holding_error = random_.draw_uniform(0.0201, 0.04) * kOpenWidth;
         gripper.noise = random_.draw_bernoulli(0.3) ? 1e-4 : 0;
       }
@@ -153,6 +157,10 @@ class TwoGripperRun {
       if (random_.draw_bernoulli(0.08)) {
         const double width = gripper.model.item ? gripper.model.item->width : kOpenWidth / 2;
         goals_[gripper.joint] = static_cast<float>(width + random_.draw_uniform(-0.005, 0.005));
+        if (policy_type_ == PolicyType::kRelaxing) {
+          goals_[gripper.joint] =
+              static_cast<float>(std::clamp(random_.draw_uniform(-0.02, 0.1), 0.0, kOpenWidth));
+        }
         gripper.time_constant_s = std::exp(random_.draw_uniform(-4, 0));
       }
       const double goal = goals_[gripper.joint] + gripper.noise * random_.draw_uniform(-1, 1);
@@ -208,6 +216,10 @@ class TwoGripperRun {
       }
     } else if (now_ - gripper.item_time > kSettlingTime && random_.draw_bernoulli(0.01)) {
       model.item = {.width = random_.draw_uniform(0.01, 0.07)};
+      if (policy_type_ == PolicyType::kRelaxing) {
+        model.item = {.width = random_.draw_uniform(0.05, 0.075),
+                      .compliance = random_.draw_uniform(0.5, 0.93)};
+      }
       gripper.item = {.arrival_time = now_};
     }
   }
@@ -216,7 +228,8 @@ class TwoGripperRun {
     const double change = command - commands_[gripper.joint];
     const bool was_at_rest = now_ - gripper.motion_time > 30ms;
     gripper.motion_time = std::abs(change) > 1e-6 ? now_ : gripper.motion_time;
-    if (!gripper.model.item) {
+    // These checks derive the grip from the command, which requires a rigid item.
+    if (!gripper.model.item || gripper.model.item->compliance > 0) {
       return;
     }
     ItemRecord& item = gripper.item;
@@ -254,8 +267,8 @@ class TwoGripperRun {
     if (command >= model.item->width) {
       item.free_attempt = offer_.number;
     }
-    const double gripping_command =
-        model.item->width - (model.min_holding_error > 0 ? model.min_holding_error : kMinGripError);
+    const double min_error = model.min_holding_error > 0 ? model.min_holding_error : kMinGripError;
+    const double gripping_command = model.item->width - min_error / (1 - model.item->compliance);
     // Without a sensor, only a closing by over 2% under one permit counts as a grasp.
     const bool is_observable = gripper.driver.type == kWidth ||
                                gripper.driver.type == kHoldingSignal ||
@@ -296,7 +309,7 @@ class TwoGripperRun {
 
   void advance_attempt() {
     PermitGate& gate = executor_->get_permit_gate();
-    const bool is_gradual = policy_type_ == PolicyType::kGradual;
+    const bool is_gradual = policy_type_ != PolicyType::kStep;
     if (state_ == PickState::kAssigned && random_.draw_bernoulli(is_gradual ? 0.02 : 0.002)) {
       gate.request_permit();
     } else if (is_gradual && now_ == permit_end_time_ && random_.draw_bernoulli(0.9)) {
@@ -406,6 +419,16 @@ TEST(GradualTwoGripperFuzzTest, OnlyOneGripperHoldsAnItemOfAPermit) {
   for (std::uint64_t seed = 1; seed <= last_seed && !HasFailure(); ++seed) {
     SCOPED_TRACE("seed=" + std::to_string(seed));
     TwoGripperRun(seed, /*grippers_share_item=*/false, counts, PolicyType::kGradual).run_for(600s);
+  }
+  EXPECT_GT(counts.excluded_tick_count, last_seed);
+}
+
+TEST(GradualTwoGripperFuzzTest, OnlyOneGripperHoldsASoftItemOfAPermit) {
+  CheckCounts counts;
+  const std::uint64_t last_seed = get_last_permit_seed();
+  for (std::uint64_t seed = 1; seed <= last_seed && !HasFailure(); ++seed) {
+    SCOPED_TRACE("seed=" + std::to_string(seed));
+    TwoGripperRun(seed, /*grippers_share_item=*/false, counts, PolicyType::kRelaxing).run_for(600s);
   }
   EXPECT_GT(counts.excluded_tick_count, last_seed);
 }
