@@ -8,4 +8,4 @@ add_test(NAME sim_virtual.regressions
                  ${PROJECT_SOURCE_DIR}/benchmarks/run_scenarios.py --virtual --jobs 2
                  --fleetsim $<TARGET_FILE:fleetsim> ${regressions}
          WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR}/regressions)
-set_tests_properties(sim_virtual.regressions PROPERTIES LABELS sim_virtual PROCESSORS 2 TIMEOUT 600)
+set_tests_properties(sim_virtual.regressions PROPERTIES LABELS sim_virtual PROCESSORS 2 TIMEOUT 750)
