@@ -11,7 +11,7 @@ Seeds 900000001-900008000, before and after [the ported rules for P4](bug_slow_r
 | P5: late chunks | 0 | 1, [fixed since](bug_clock_mapping_step.md) |
 | Recoveries above 1.7 s, violations included | 63 | 41 |
 
-**The rate of violations did not fall measurably,** although the traced scenarios pass. A seed's history changes with the code, so a seed that passes
+The second run included bounds on stalls that were undone later. **The rate of violations did not fall measurably,** although the traced scenarios pass. A seed's history changes with the code, so a seed that passes
 shows no fix. `.ci/expected_failures.txt` lists the failures among CI's seeds 1 to 3,000.
 
 The two runs also had three findings of P3 with reused ids, and one position jump (900005260). They preceded other fixes to retention and motion.

@@ -77,11 +77,6 @@ std::optional<std::size_t> WorkerPool::find_longest_idle_worker() const {
   return find_idle_worker() ? std::optional(worker - workers_.begin()) : std::nullopt;
 }
 
-// P4's limit does not grow with the horizon, so neither may the time until a stall is reported.
-Duration WorkerPool::get_overrun_limit() const {
-  return scale_duration(std::min(horizon_, kMaxStallTime), kHangFractionOfHorizon);
-}
-
 void WorkerPool::start_batch(BrainTime now, std::size_t worker_index, std::size_t batch_size,
                              std::vector<RequestContext> request_contexts, bool is_trial,
                              bool has_task) {
@@ -89,25 +84,27 @@ void WorkerPool::start_batch(BrainTime now, std::size_t worker_index, std::size_
   const Duration expected_time =
       cost_model_.has_samples()
           ? cost_model_.predict_upper_time(std::max<std::size_t>(batch_size, 1), 3)
-          : std::min(max_batch_time_, kMaxStallTime) - get_overrun_limit();
+          : max_batch_time_ - scale_duration(horizon_, kHangFractionOfHorizon);
   Worker& worker = workers_[worker_index];
   has_task |= std::ranges::any_of(request_contexts, &RequestContext::task_hash);
   const FinishedRun& reference = has_task ? worker.newest_with_task : worker.newest;
   // Until the superseded batch is overdue, the worker's newest batch can precede a slowdown.
   const WorkerBatch* superseded = is_trial ? find_batch(request_contexts[0].robot_key) : nullptr;
-  worker.batch = WorkerBatch{
-      .worker_index = worker_index,
-      .size = batch_size,
-      .start_time = now,
-      .hang_timeout = expected_time + get_overrun_limit(),
-      .late_time = now + (cost_model_.has_samples() ? expected_time : get_overrun_limit()),
-      .restart_time = worker.warm_up_time,
-      .is_trial = is_trial,
-      .has_timely_reference = reference.was_timely &&
-                              has_finished_recently(now, worker, reference) &&
-                              (superseded == nullptr || superseded->is_overdue),
-      .has_task = has_task,
-      .request_contexts = std::move(request_contexts)};
+  worker.batch =
+      WorkerBatch{.worker_index = worker_index,
+                  .size = batch_size,
+                  .start_time = now,
+                  .hang_timeout = expected_time + scale_duration(horizon_, kHangFractionOfHorizon),
+                  .late_time = now + (cost_model_.has_samples()
+                                          ? expected_time
+                                          : scale_duration(horizon_, kHangFractionOfHorizon)),
+                  .restart_time = worker.warm_up_time,
+                  .is_trial = is_trial,
+                  .has_timely_reference = reference.was_timely &&
+                                          has_finished_recently(now, worker, reference) &&
+                                          (superseded == nullptr || superseded->is_overdue),
+                  .has_task = has_task,
+                  .request_contexts = std::move(request_contexts)};
 }
 
 const WorkerBatch* WorkerPool::find_batch(RobotKey robot_key) const {
@@ -132,9 +129,8 @@ bool WorkerPool::blocks_request(const RequestContext& request) const {
   // Decided by arrival_time, because the robot of a request that has waited may have another owner.
   return !batch->is_overdue || request.arrival_time < batch->start_time + batch->hang_timeout ||
          request.arrival_time + nominal_period_ + cost_model_.predict_likely_time(1) +
-                 get_overrun_limit() <
-             std::min(request.get_coverage_deadline(),
-                      batch->start_time + kMaxStallTime - request.min_margin);
+                 scale_duration(horizon_, kHangFractionOfHorizon) <
+             request.get_coverage_deadline();
 }
 
 const WorkerBatch* WorkerPool::detect_overdue_batch(BrainTime now) {

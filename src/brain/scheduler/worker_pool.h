@@ -134,7 +134,6 @@ class WorkerPool {
 
   [[nodiscard]] bool has_finished_recently(BrainTime now, const Worker& worker,
                                            const FinishedRun& run) const;
-  [[nodiscard]] Duration get_overrun_limit() const;
   [[nodiscard]] bool is_outlier(BrainTime now, const WorkerBatch& batch) const;
 
   [[nodiscard]] bool is_shift_urgent(const WorkerBatch& batch) const;

@@ -156,7 +156,7 @@ Result<> ChunkSession::send_request(RobotTime now) {
   is_request_fragmented_ = static_cast<std::size_t>(message.GetCachedSize()) >=
                            kMinMtuPacketBytes - kPacketOverheadBytes;
   ++context_.counters.request_count;
-  timing_.record_request(now);
+  timing_.record_request();
   const RobotTime overdue_time = now + timing_.choose_reply_timeout(now, is_request_fragmented_) +
                                  get_link().get_pacing_time(message.GetCachedSize());
   // A request without a reply supersedes an older refusal.
@@ -233,7 +233,6 @@ void ChunkSession::handle_chunk(RobotTime now, const proto::Chunk& message) {
     return;
   }
   start_delay_ = delay;
-  timing_.record_accepted_chunk(now, header);
   is_failover_ = false;
   cycle_.reset_backoff();
 }
@@ -311,7 +310,7 @@ bool ChunkSession::accept_schedule(RobotTime now, const PendingRequest& request,
                         schedule.has_next_request_ns() ? std::optional(next_time) : std::nullopt);
   }
   add_round_trip(now, now - send_time);
-  timing_.record_reply(now, header.sequence, Duration{schedule.expected_hold_time_ns()});
+  timing_.record_reply(Duration{schedule.expected_hold_time_ns()});
   return true;
 }
 
@@ -337,9 +336,6 @@ void ChunkSession::handle_probe_reply(RobotTime now, proto::ProbeReply message) 
   if (message.has_send_time_ns() && timing_.record_probe_reply(now, send_time)) {
     add_round_trip(now, now - send_time);
   }
-  if (context_.leases.get_detector().is_owner_silent()) {
-    timing_.record_lost_requests(now);
-  }
   const bool is_outdated = !message.has_planned_hold_time_ms();
   if (is_outdated || timing_.is_stall_critical(now, message)) {
     message.set_can_serve(false);
@@ -353,9 +349,6 @@ void ChunkSession::handle_probe_reply(RobotTime now, proto::ProbeReply message) 
   if (change != GrantManager::Change::kOwnerReplied) {
     handle_lease_change(now, change);
     return;
-  }
-  if (message.pending_sequence() == 0 && message.trial_count() == 0) {
-    timing_.record_lost_requests(now);
   }
   // The owner lacks a request that the probe cannot have overtaken, so the retry need not wait.
   if (!is_request_fragmented_) {
@@ -376,7 +369,6 @@ void ChunkSession::handle_lease_change(RobotTime now, GrantManager::Change chang
   }
   context_.counters.owner_change_count += cycle_.get_newest_sequence() != PlanSequence{} ? 1 : 0;
   clear_refusal();
-  timing_.record_owner_change();
   is_failover_ = change == Change::kNewOwnerAfterFailover;
   if (is_failover_) {
     timing_.require_request(now);

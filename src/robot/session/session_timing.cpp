@@ -7,8 +7,6 @@ namespace {
 
 // Of the horizon, which two turnarounds must fit with their jitter.
 constexpr double kSlowOwnerFraction = 0.4;
-// At any horizon, an owner with a longer hold time is slow: a retry would exceed kMaxFailoverTime.
-constexpr Duration kMaxHoldTime = kMaxFailoverTime / 2;
 
 }  // namespace
 
@@ -20,25 +18,11 @@ SessionTiming::SessionTiming(Duration horizon, const RequestCycle& cycle,
       horizon_(horizon),
       hold_time_(std::min(cycle.get_period(), kMaxRecoveryStep)) {}
 
-void SessionTiming::record_request(RobotTime now) {
-  chunk_deadline_ = std::min(chunk_deadline_, now + kMaxFailoverTime);
-  wait_start_time_ = std::min(wait_start_time_, now);
-  latest_request_time_ = RobotTime::max();
-}
-
-void SessionTiming::record_reply(RobotTime now, PlanSequence sequence, Duration hold_time) {
-  wait_start_time_ = sequence == cycle_.get_newest_sequence() ? RobotTime::max() : now;
+void SessionTiming::record_reply(Duration hold_time) {
   if (hold_time > 0ns) {
     hold_time_ = std::min(hold_time, horizon_);
     has_hold_time_ = true;
   }
-}
-
-void SessionTiming::record_accepted_chunk(RobotTime now, const ChunkHeader& header) {
-  chunk_deadline_ =
-      header.sequence == cycle_.get_newest_sequence()
-          ? RobotTime::max()
-          : std::min(now, header.observation_time + cycle_.get_period()) + kMaxFailoverTime;
 }
 
 // Probes measure the link only while no reply to a request does, or once a long delay has ended.
@@ -70,8 +54,7 @@ Duration SessionTiming::get_margin() const {
 }
 
 RobotTime SessionTiming::get_failover_deadline() const {
-  return std::min(publisher_.get_coverage_end(), chunk_deadline_) - get_round_trip() -
-         get_turnaround();
+  return publisher_.get_coverage_end() - get_round_trip() - get_turnaround();
 }
 
 bool SessionTiming::is_coverage_critical() const {
@@ -90,9 +73,7 @@ bool SessionTiming::is_loss_costly(Activity activity, Duration active_period) co
 
 // If the reply itself would be too late to show a loss, a probe confirms the request's arrival.
 Duration SessionTiming::choose_reply_timeout(RobotTime now, bool is_fragmented) const {
-  // The hold time may be a previous owner's, or that of a slowdown that has ended.
-  const Duration turnaround =
-      get_turnaround() - (is_in_fallback(now) ? std::max(hold_time_ - kMaxHoldTime, 0ns) : 0ns);
+  const Duration turnaround = get_turnaround();
   const bool can_confirm = !is_fragmented && now < publisher_.get_coverage_end();
   const Duration confirmation_time = std::max(get_failover_deadline() - now, 2 * get_round_trip());
   return (can_confirm && confirmation_time < turnaround / 2 ? confirmation_time : turnaround) +
@@ -116,16 +97,8 @@ bool SessionTiming::is_overtaken(RobotTime now, RobotTime send_time) const {
   return send_time < probe_time_ && send_time < now - get_round_trip() - kMaxRecoveryStep / 2;
 }
 
-// A brain reports a stall late if it has several workers, or has measured no batch. The robot can
-// know from an earlier owner how long the policy takes.
 bool SessionTiming::is_stall_critical(RobotTime now, const proto::ProbeReply& reply) const {
-  const Duration max_wait =
-      std::max(get_turnaround() + kMaxRecoveryStep,
-               reply.planned_hold_time_ms() == 0 && has_hold_time_ ? 0ns : kMaxFailoverTime);
-  // Leaving a trial would repeat it on another brain.
-  return (reply.is_stalled() || (reply.trial_count() == 0 && reply.pending_sequence() != 0 &&
-                                 now - max_wait > wait_start_time_)) &&
-         now + get_turnaround() / 2 >= get_failover_deadline();
+  return reply.is_stalled() && now + get_turnaround() / 2 >= get_failover_deadline();
 }
 
 FailoverDetector::Timing SessionTiming::get_detector_timing() const {
@@ -138,8 +111,7 @@ FailoverDetector::Timing SessionTiming::get_detector_timing() const {
       .failover_deadline = get_failover_deadline(),
       .coverage_end = publisher_.get_coverage_end(),
       .is_coverage_critical = is_coverage_critical(),
-      .max_hold_time = std::min(
-          scale_duration(horizon_, kSlowOwnerFraction) - path_.get_min_round_trip(), kMaxHoldTime)};
+      .max_hold_time = scale_duration(horizon_, kSlowOwnerFraction) - path_.get_min_round_trip()};
 }
 
 }  // namespace fleetbrain

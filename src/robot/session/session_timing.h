@@ -15,17 +15,13 @@ class SessionTiming {
   SessionTiming(Duration horizon, const RequestCycle& cycle, const ChunkPublisher& publisher,
                 const LinkController& link);
 
-  void record_request(RobotTime now);
+  void record_request() { latest_request_time_ = RobotTime::max(); }
   // The owner has replied. `hold_time` is the one that it announces, or 0.
-  void record_reply(RobotTime now, PlanSequence sequence, Duration hold_time);
-  void record_accepted_chunk(RobotTime now, const ChunkHeader& header);
-  // The link has lost the requests so far, so the owner has not held them.
-  void record_lost_requests(RobotTime now) { wait_start_time_ = std::max(wait_start_time_, now); }
+  void record_reply(Duration hold_time);
   // P4 does not allow link control to delay the next request beyond `time`.
   void require_request(RobotTime time) {
     latest_request_time_ = std::min(latest_request_time_, time);
   }
-  void record_owner_change() { wait_start_time_ = RobotTime::max(); }
   // Returns true if the reply's round trip is a sample for add_round_trip.
   bool record_probe_reply(RobotTime now, RobotTime send_time);
   void add_round_trip(RobotTime now, Duration round_trip);
@@ -39,7 +35,7 @@ class SessionTiming {
   }
   // The part of a start delay that is reserved for the link.
   [[nodiscard]] Duration get_margin() const;
-  // After this time, a failover cannot prevent fallback, or exceeds kMaxFailoverTime.
+  // After this time, a failover cannot prevent fallback.
   [[nodiscard]] RobotTime get_failover_deadline() const;
   [[nodiscard]] RobotTime get_latest_request_time() const { return latest_request_time_; }
   // After one more failed request, a failover would be too late to prevent fallback.
@@ -89,10 +85,6 @@ class SessionTiming {
   PathEstimator path_;
   Duration horizon_;
   Duration hold_time_;
-  // kMaxFailoverTime after the first request since the newest accepted chunk.
-  RobotTime chunk_deadline_ = RobotTime::max();
-  // Since when this owner has left a request without a reply.
-  RobotTime wait_start_time_ = RobotTime::max();
   RobotTime latest_request_time_ = RobotTime::max();
   RobotTime probe_time_ = RobotTime::min();  // Of the newest probe with a reply.
   bool has_hold_time_ = false;               // An owner has announced hold_time_.
