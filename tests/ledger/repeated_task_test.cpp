@@ -66,6 +66,18 @@ TEST_F(RepeatedTaskTest, PurgedFirstRunClosesTheTaskAfterAFailedSecondRun) {
   EXPECT_EQ(get_pick_count(), 1);
 }
 
+TEST_F(RepeatedTaskTest, SecondRunInADiscardedGenerationClosesALaterTaskOnlyWithAnAlarm) {
+  pick_queued_task();
+  expire_and_purge_task("a");
+  const MemoryStateStore original_store = site.store;
+  restore_and_resume(backup);
+  const Outcome second_pick = pick_queued_task();
+  restore_backup(original_store);
+  ASSERT_EQ(submit_task("a").kind(), SubmitResult::KIND_CREATED);
+  repeat_report(second_pick);
+  EXPECT_EQ(get_task("a").alarm(), proto::ALARM_PICKED_AFTER_CLOSE);
+}
+
 TEST_F(RepeatedTaskTest, ReuseOfTheIdIsRefusedAfterTheSecondRun) {
   pick_queued_task();
   expire_and_purge_task("a");

@@ -109,6 +109,16 @@ void record_current_outcome(TaskTransaction& transaction, proto::Task task,
   }
 }
 
+// Whether the reported pick of `attempt` can be of another task with the id of `task`.
+bool may_be_pick_of_other_task(const SiteHistory& history, const proto::Task& task,
+                               std::uint64_t attempt) {
+  const std::uint32_t generation = kAttemptSeries.get_generation(attempt);
+  // A discarded generation can have run a task again that this history has purged.
+  return (history.get_record().purged_before_ms() > 0 && !history.has_generation(generation) &&
+          task.submit_generation() > generation) ||
+         may_be_attempt_of_later_task(history, task, *find_attempt_record(task, attempt));
+}
+
 void record_late_outcome(TaskTransaction& transaction, proto::Task task, RobotId robot_id,
                          const Outcome& outcome) {
   const proto::TaskState state = task.state();
@@ -154,8 +164,7 @@ void record_late_outcome(TaskTransaction& transaction, proto::Task task, RobotId
       transaction.set_alarm(task, proto::ALARM_PICKED_AFTER_CLOSE);
     }
   } else if (task.alarm() == proto::ALARM_NONE &&
-             may_be_attempt_of_later_task(transaction.history, task,
-                                          *find_attempt_record(task, outcome.key().attempt()))) {
+             may_be_pick_of_other_task(transaction.history, task, outcome.key().attempt())) {
     transaction.set_alarm(task, proto::ALARM_PICKED_AFTER_CLOSE);
   }
   transaction.append_pick(task, outcome);

@@ -30,6 +30,26 @@ bool requires_rereading(const ApiReply& reply) {
          reply.body.value("detail", "").find("read again from after=0") != std::string::npos;
 }
 
+// An operator's resolution has no robot, and a higher attempt than the pick that it stands for.
+bool stands_for_pick(const FeedEntry& resolution, const FeedEntry& pick) {
+  return resolution.robot_id == UINT32_MAX && resolution.attempt > pick.attempt;
+}
+
+// Removes the one of `processed_picks` that is the same pick as `entry`, if any.
+bool take_same_pick(std::vector<FeedEntry>& processed_picks, const FeedEntry& entry) {
+  auto pick = std::ranges::find(processed_picks, entry.attempt, &FeedEntry::attempt);
+  if (pick == processed_picks.end()) {
+    pick = std::ranges::find_if(processed_picks, [&](const FeedEntry& other) {
+      return stands_for_pick(other, entry) || stands_for_pick(entry, other);
+    });
+  }
+  if (pick == processed_picks.end()) {
+    return false;
+  }
+  processed_picks.erase(pick);
+  return true;
+}
+
 }  // namespace
 
 TaskState parse_task_state(const nlohmann::json& task) {
@@ -248,13 +268,14 @@ void LedgerReader::record_processed_picks(FeedPageEvent page) {
     }
   };
   for (FeedEntry& entry : std::exchange(page.entries, {})) {
-    if (skipped_picks_.contains({entry.task_id, entry.attempt})) {
+    if (const auto picks = skipped_picks_.find(entry.task_id);
+        picks != skipped_picks_.end() && take_same_pick(picks->second, entry)) {
       record_entries();
       page.after_position = entry.position;
       continue;
     }
     if (has_resets_) {
-      processed_picks_.emplace(entry.task_id, entry.attempt);
+      processed_picks_[entry.task_id].push_back(entry);
     }
     page.entries.push_back(std::move(entry));
   }

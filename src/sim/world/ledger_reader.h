@@ -1,9 +1,10 @@
 #pragma once
 
 #include <cstdint>
-#include <set>
+#include <map>
 #include <string>
 #include <unordered_set>
+#include <vector>
 
 #include "sim/history/history.h"
 #include "sim/scenario/scenario.h"
@@ -74,9 +75,9 @@ class LedgerReader {
   bool follows_events_;
   bool records_alarms_;
   bool has_resets_;
-  // By task id and attempt. The second is a copy of the first when the consumer starts again.
-  std::set<std::pair<std::string, std::uint64_t>> processed_picks_;
-  std::set<std::pair<std::string, std::uint64_t>> skipped_picks_;
+  // By task id. The second is a copy of the first when the consumer starts again.
+  std::map<std::string, std::vector<FeedEntry>> processed_picks_;
+  std::map<std::string, std::vector<FeedEntry>> skipped_picks_;
   std::string event_cursor_ = polled_feed_.text;
   Duration next_event_poll_time_ = Duration::max();
   std::unordered_set<std::string> listed_task_ids_;
