@@ -78,6 +78,20 @@ TEST_F(RepeatedTaskTest, SecondRunInADiscardedGenerationClosesALaterTaskOnlyWith
   EXPECT_EQ(get_task("a").alarm(), proto::ALARM_PICKED_AFTER_CLOSE);
 }
 
+TEST_F(RepeatedTaskTest, IdThatAnotherHistoryHasPurgedIsRefusedDespiteARequeue) {
+  const proto::AttemptKey key = robot.start_task();
+  robot.report_outcome(key, Outcome::KIND_UNKNOWN);
+  site.advance_time(kMaxPermitLifetime);
+  ASSERT_EQ(resolve_task("a", key.attempt(), TASK_STATE_QUEUED), LedgerResponse::STATUS_OK);
+  const Outcome pick = pick_queued_task();
+  const MemoryStateStore original_store = site.store;
+  restore_and_resume(backup);
+  repeat_report(pick);
+  expire_and_purge_task("a");
+  restore_backup(original_store);
+  EXPECT_EQ(submit_task("a").kind(), SubmitResult::KIND_CONFLICT);
+}
+
 TEST_F(RepeatedTaskTest, ReuseOfTheIdIsRefusedAfterTheSecondRun) {
   pick_queued_task();
   expire_and_purge_task("a");

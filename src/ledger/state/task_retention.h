@@ -28,8 +28,8 @@ bool precedes_recorded_purge(const SiteHistory& history, const proto::Outcome& o
 // `expired_before_ms` is that of the current command, or 0.
 bool may_have_been_purged(const SiteHistory& history, const proto::Task& task,
                           std::int64_t expired_before_ms = 0);
-// The same for a task that was open at a recovery, and for one that only an alarm has kept from
-// expiring.
+// The same for a task that was open at a recovery, and for one that only an alarm or an operator
+// has kept from expiring.
 bool may_have_closed_and_been_purged(const SiteHistory& history, const proto::Task& task,
                                      std::int64_t expired_before_ms);
 // Whether the content of `task` was submitted before a recorded purge's bound, and in no later
