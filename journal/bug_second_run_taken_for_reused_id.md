@@ -1,6 +1,6 @@
 # A second run was confused with a reused id
 
-- **Found by:** the fuzzer, with the retention stage forced on. In each seed an arm was accepted as unreported, and its task ran again.
+- **Found by:** the fuzzer, with the retention stage forced on. In each seed but the last, an arm was accepted as unreported, and its task ran again.
 - **Tests:** `RepeatedTaskTest` and `PurgedOutcomeTest.LateDoubtOfATaskThatRanAgainRecreatesNothing`.
 
 | Seed | Symptom | Cause | Fix |
@@ -10,6 +10,7 @@
 | 1379 | A reuse of the id passed as a duplicate, and never ran | The 409 ended once the old task had run again | It lasts until the task is purged |
 | 1814 | One task had two entries in the feed | After a second recovery, the second run looked like a later task | Attempts that this history assigned to the old content show no reuse |
 | 7184 | After a reinstatement, the second run closed a new task with the id, without an alarm | It equals the pick of a reuse that the client has submitted again | The task gets `picked_after_close`. In the other order it has `unknown_task` |
+| 9638 | A reuse passed as a duplicate after a reinstatement | This history kept the task for its requeue, and the other had purged it | Each old task that is exempt from purges gets the 409 |
 
 - **Rejected on paper, for 804:** ignoring every doubt that precedes a purge. It would drop the doubt of an erased task that never ran again.
 - **Cost:** after a recovery with an arm that never reports, one tombstone for each task of about one retention period. A true duplicate of a

@@ -14,7 +14,7 @@ Seed numbers below are with that stage forced on for every seed.
 ## Found
 
 These bugs are fixed: [a reused id of an open task](bug_reused_id_of_open_task.md), [a second pick of a resolved task](bug_second_pick_of_resolved_task.md),
-[second runs](bug_second_run_taken_for_reused_id.md), [a resolved pick that was read twice](bug_resolved_pick_is_read_twice.md) and
+[a late doubt](bug_saved_doubt_recounts_purged_pick.md), [second runs](bug_second_run_taken_for_reused_id.md), [a resolved pick that was read twice](bug_resolved_pick_is_read_twice.md) and
 [a second hold](bug_reinstatement_mark_spreads.md).
 
 The simulator was at fault in these:
@@ -25,7 +25,7 @@ The simulator was at fault in these:
 | 2030, 2223 | The final read showed the earlier task with a reused id, and the checker took it for the later one, whose pick was lost with its arm's journal | The history records the picked attempt |
 | 5030, 6124 | The checker gave a resolution to the later task, although the earlier one's report had confirmed it | The same attempt decides |
 
-Seeds 4453 and 5047 still fail, and are false findings: "the task was picked, and the event feed lacks that". The task is missing in the final read,
+Seeds 4453, 5047, 10014 and 10515 still fail, and are false findings: "the task was picked, and the event feed lacks that". The task is missing in the final read,
 because a restore erased it and its arm lost its journal. The checker infers `picked` from a purge that the restore erased too, and the purge had overtaken the consumer.
 
 ## Not checked

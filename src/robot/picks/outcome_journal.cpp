@@ -376,7 +376,7 @@ bool OutcomeJournal::mark_saved(const proto::SyncReply& reply, int index) {
       *record.mutable_outcome()->add_feed_positions() = reply.feed_positions(index);
     }
     if (reply.has_position()) {
-      *record.mutable_saved_position() = reply.position();
+      set_saved_position(reply.position(), record);
     }
     retain_record(record);
     unwritten_records_ += saved_records_.back();

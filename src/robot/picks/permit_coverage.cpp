@@ -165,4 +165,12 @@ proto::JournalCoverage& PermitCoverage::modify_record() {
   return record_;
 }
 
+void set_saved_position(const proto::LedgerPosition& position, proto::JournalRecord& record) {
+  *record.mutable_saved_position() = position;
+  proto::Outcome& outcome = *record.mutable_outcome();
+  if (outcome.kind() == proto::Outcome::KIND_UNKNOWN && !outcome.has_assignment_position()) {
+    *outcome.mutable_assignment_position() = position;
+  }
+}
+
 }  // namespace fleetbrain

@@ -51,4 +51,7 @@ class PermitCoverage {
   bool is_report_saved_ = false;  // In this boot.
 };
 
+// A doubt has no feed position, so `position` also shows later that a purge has removed its task.
+void set_saved_position(const proto::LedgerPosition& position, proto::JournalRecord& record);
+
 }  // namespace fleetbrain

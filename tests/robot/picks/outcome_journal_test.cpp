@@ -129,6 +129,14 @@ TEST_F(OutcomeJournalTest, OutcomeCarriesItsAssignmentPositionOnlyAfterARestart)
   EXPECT_EQ(get_position(), 7);
 }
 
+TEST_F(OutcomeJournalTest, SavedDoubtTakesThePositionOfItsAcknowledgement) {
+  proto::Outcome outcome = make_outcome("a");
+  outcome.set_kind(proto::Outcome::KIND_UNKNOWN);
+  save_outcome(outcome, make_position(0, 9));
+  restore_ledger(5, make_position(0, 0));
+  EXPECT_EQ(journal->get_unsaved_outcomes().front().assignment_position().pick_count(), 9);
+}
+
 TEST_F(OutcomeJournalTest, KnowsThePositionOfItsOwnLedgerAfterARestart) {
   journal->add_permit_request(make_outcome("a").key(), 1, make_position(0, 7));
   save_outcome(make_outcome("a"), make_position(0, 9));
