@@ -56,10 +56,14 @@ bool is_pick_of_earlier_task(const SiteHistory& history, const proto::Task& task
   const std::uint64_t attempt = outcome.key().attempt();
   // The surviving state can hold the purged task's start, but not its end.
   const proto::AttemptRecord* own_record = find_attempt_record(task, attempt);
+  const auto is_later_resolution = [&](const proto::AttemptRecord& record) {
+    return record.attempt() > attempt && record.has_robot_id() && record.has_resolution();
+  };
   const bool is_interrupted =
       own_record != nullptr && own_record->outcome() == proto::AttemptRecord::OUTCOME_UNKNOWN &&
       find_unreported_attempt(task, attempt) == task.unreported_attempts().end() &&
-      !task.has_recovery_record();
+      (!task.has_recovery_record() || (!own_record->has_resolution() &&
+                                       std::ranges::any_of(task.attempts(), is_later_resolution)));
   return outcome.kind() == proto::Outcome::KIND_PICKED &&
          precedes_recorded_purge(history, outcome) &&
          (is_interrupted || !may_have_attempt(task, attempt)) &&
@@ -133,6 +137,9 @@ void clear_earlier_content(TaskTransaction& transaction, proto::Task task) {
   if (task.alarm() == proto::ALARM_PICKED_AFTER_CLOSE) {
     task.clear_alarm();  // It said that the pick can be of either task.
   }
+  // The earlier task is purged now, and its pick is in the feed.
+  proto::SiteRecord& site = transaction.history.modify_record();
+  site.set_retained_pick_count(site.retained_pick_count() + 1);
   task.clear_pinned_robot_id();
   task.clear_priority();
   task.clear_submitted_priority();

@@ -113,10 +113,12 @@ void record_current_outcome(TaskTransaction& transaction, proto::Task task,
 bool may_be_pick_of_other_task(const SiteHistory& history, const proto::Task& task,
                                std::uint64_t attempt) {
   const std::uint32_t generation = kAttemptSeries.get_generation(attempt);
+  // A full list of records can have dropped it.
+  const proto::AttemptRecord* record = find_attempt_record(task, attempt);
   // A discarded generation can have run a task again that this history has purged.
   return (history.get_record().purged_before_ms() > 0 && !history.has_generation(generation) &&
           task.submit_generation() > generation) ||
-         may_be_attempt_of_later_task(history, task, *find_attempt_record(task, attempt));
+         (record != nullptr && may_be_attempt_of_later_task(history, task, *record));
 }
 
 void record_late_outcome(TaskTransaction& transaction, proto::Task task, RobotId robot_id,

@@ -135,7 +135,8 @@ proto::SubmitResult submit_task(TaskTransaction& transaction, proto::Task&& task
           fmt::format("task id={} is older than the retention period, and a recovery may have "
                       "erased its end and its purge; submit it again after every robot has "
                       "reported. If it is still refused, a pick or a doubt of this id can be that "
-                      "of the submitted task: use another id only if that task has not run",
+                      "of the submitted task: cancel it, and use another id only if that succeeds "
+                      "or the submitted task has not run",
                       task.id()));
     } else if (existing->lacks_content() || has_same_content(*existing, task) ||
                accepts_any_content(transaction, *existing)) {
