@@ -17,5 +17,4 @@ the selection after each failure: a partition would put unused addresses into gr
 
 **Cost.** An unused address that drops packets adds one `peer_timeout_ms` to a reconnection.
 
-**Left.** If `robot_address` has a name of its own with several addresses, a restarted brain can listen on the new one while grants
-carry the other.
+A name that only `robot_address` uses has [a fix of its own](bug_grant_names_unused_robot_address.md).

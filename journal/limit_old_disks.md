@@ -14,7 +14,7 @@
 images, after which the site must restart by itself. One robot's word cannot stop the site (P8), so arms that saw no later pick still work, and
 can raise the count until the others do too.
 
-**Not done.** A brain without a replica knows no log index, so it does not notice images from the term of the last leader that it knew.
+A brain without a replica also [notices images from the current term](bug_old_disks_of_the_same_term.md). `old_disks_without_evidence` shows the rest.
 
 ## 1.8: false assertions
 

@@ -1,6 +1,6 @@
 # A snapshot transfer starts again if either side restarts
 
-This costs time, and no data. No fix was built.
+This costs time, and no data. No fix was built. `ReplicaKnownIssueTest.SnapshotTransferStartsAgainAfterARestart` shows it.
 
 - **The source restarts.** Its snapshot is a RocksDB view, which ends with the process. The remaining keys would come from a
   later state, and commands are not idempotent, so no replay repairs that mixture. Resuming needs a checkpoint on disk.
