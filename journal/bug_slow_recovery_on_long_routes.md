@@ -9,7 +9,7 @@ released. Its `journal/recovery_tail.md` has the traces. These fixes are ported 
 | Replies that had waited in a paused robot's socket passed for round trips | They are no samples | `pause_taken_for_round_trip_*`, `pause_before_first_probe_reply_*` |
 | Round trips of a fault that had ended delayed the first chunks | In fallback, earlier samples count as at most 250 ms, and a chunk with a distant start is requested again | `start_delay_outlives_bad_wifi_*` |
 | A change of the detector's state discarded replies on their way | A timely one counts | `standby_reply_discarded_*`, `*ATimelyReplyOfAnEarlierRound` |
-| The idle period and link control's allowances grew with the horizon | `protocol/recovery_limit.h` bounds each | `stall_at_long_horizon`, `slow_first_batch_after_restart`, `AShedRobotsPeriodLeavesTimeForItsRecovery` |
+| The idle period and link control's allowances grew with the horizon | `protocol/recovery_limit.h` bounds each | `slow_first_batch_after_restart`, `AShedRobotsPeriodLeavesTimeForItsRecovery` |
 | Reference probes went to the silent owner and standby | They skip those | `ReferenceBrainIsNeitherOwnerNorStandby` |
 | The copies of all idle arms overloaded a link on a long route (P5) | An idle arm gets copies there only if its coverage would end | `idle_rate_surge_*` |
 | The simulated arm stayed active after it gave a task back | The simulator records the end at once | `hold_after_give_back_*` |
@@ -38,3 +38,4 @@ as did 3 of 8 reruns of its power-on, against none before. The rule now needs a 
 **Rules that were undone.** The port also bounded the overrun limit, a first batch and the failover deadline by 1 s. An independent tester (a model), failover,
 showed that a healthy policy of 1.3 s at a horizon of 4 s then stopped all arms for 2.5-5 s, and that uneven batches made them change owners. Those timeouts
 follow the horizon again, so a stall at a long horizon can still be detected too late for P4. The figures above were measured with these bounds.
+The case is `tests/cases/control/slow_policy_flaps_owners.py`.

@@ -27,6 +27,7 @@ The named scenarios are expected failures in `tests/sim/virtual/regressions/`.
 | P8 | 900000429, 900002413, 900002494, 900007239 | A slow input's first quarantine lasts one period, and a kill or a pause then hides the next trial's result | [An excused trial no longer passes](bug_long_batch_passes_trial.md); 900007239 still fails. A full first quarantine held healthy arms in 1cf4112 |
 | P8 | 900002703, 900003967 | Several workers run inputs of one robot at once | None tried |
 | P4 | `loss_after_boot_on_long_route_500006952`, 2938 | A boot, a probe and a chunk take a long round trip each | Measuring the round trip during the boot fixed the scenario, but [made chunks late at a power-on](bug_slow_recovery_on_long_routes.md#measurements) |
+| P4 | `stall_at_long_horizon` | A stalled owner is detected late | Bounds of 1 s fixed it, but [stopped the arms of slow policies](bug_slow_recovery_on_long_routes.md#measurements) |
 | P4 | 900000658 | The robot serves a quarantine while the checker expects its return | None tried |
 | P5 | `one_task_at_a_time`, 3 of 12 seeds | A brain that has run only batches of one admits one task at a time | Not ported: in 1cf4112 the brain also reports its throughput with batches of one |
 
