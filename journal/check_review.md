@@ -106,3 +106,5 @@ The reviewer (a model) wrote neither change.
 | 73bb11d6: the simulated consumer reads again from 0 when a 400 says so, and skips the picks that it has processed | Accepted. It is the documented procedure, and the consumer is now checked after the refusal too. Nothing checks that the refusal was necessary |
 | 73bb11d6: a final read that shows the earlier task of a reused id counts as missing for the later one | Stricter: the earlier task's `picked` could pass for the later one's |
 | A wider excuse in the event feed's check, for a purge that a restore has erased | Not made. The two findings that it would remove stay visible |
+| 7f1ae994: `KeyOfAnotherOrARefusedRequestSuppressesNothing` became two tests | Accepted. Its first half asserted a bug, the late effect of a refused write; the rest is unchanged |
+| `slow_exception_keeps_broken_worker` has no limit on fallback, unlike the tester's script | Accepted. Tests assert no wall-clock speed; it requires the replacement, no quarantine and the recovery |
