@@ -92,6 +92,20 @@ TEST_F(RepeatedTaskTest, IdThatAnotherHistoryHasPurgedIsRefusedDespiteARequeue) 
   EXPECT_EQ(submit_task("a").kind(), SubmitResult::KIND_CONFLICT);
 }
 
+TEST_F(RepeatedTaskTest, RecreatedDoubtOfAPurgedTaskAbsorbsNoReuse) {
+  pick_queued_task();
+  Outcome doubt = pick_task("b");
+  expire_and_purge_task("b");
+  restore_backup(backup);
+  doubt.set_kind(Outcome::KIND_UNKNOWN);  // From an old journal.
+  doubt.clear_feed_positions();
+  doubt.mutable_assignment_position()->set_pick_count(1);
+  repeat_report(doubt);
+  ASSERT_EQ(resolve_task("b", get_task("b").attempt(), TASK_STATE_PICKED),
+            LedgerResponse::STATUS_OK);
+  EXPECT_EQ(submit_task("b").kind(), SubmitResult::KIND_CONFLICT);
+}
+
 TEST_F(RepeatedTaskTest, ReuseOfTheIdIsRefusedAfterTheSecondRun) {
   pick_queued_task();
   expire_and_purge_task("a");

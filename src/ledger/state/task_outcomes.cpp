@@ -158,6 +158,7 @@ void record_late_outcome(TaskTransaction& transaction, proto::Task task, RobotId
     task.set_picked_attempt(outcome.key().attempt());
   }
   task.set_robot_id(robot_id.value);
+  task.clear_precedes_erased_purge();  // A doubt's value says nothing about this pick.
   if (precedes_recorded_purge(transaction.history, outcome)) {
     if (task.submit_generation() <= get_attempt_generation(outcome.key().attempt())) {
       task.set_precedes_erased_purge(true);
@@ -193,6 +194,14 @@ void record_unknown_pick(TaskTransaction& transaction, RobotId robot_id, const O
   }
   transaction.append_pick(task, outcome);
   transaction.tasks.store_task(std::move(task), std::nullopt);
+}
+
+// Whether a recorded purge has passed the first pick after the assignment of the attempt.
+bool was_assigned_before_purge(const SiteHistory& history, const Outcome& outcome) {
+  Outcome next_pick;
+  proto::LedgerPosition& position = *next_pick.add_feed_positions() = outcome.assignment_position();
+  position.set_pick_count(position.pick_count() + 1);
+  return outcome.has_assignment_position() && precedes_recorded_purge(history, next_pick);
 }
 
 // A picked task's own fields then no longer describe the attempt that closed it.
@@ -282,6 +291,9 @@ void record_outcome(TaskTransaction& transaction, RobotId robot_id, const Outcom
       task = find_or_recreate_task(transaction, key.task_id());
       if (transaction.has_version_4()) {
         add_reported_attempt(*task, robot_id, outcome, transaction.command.time_ms());
+      }
+      if (task->lacks_content()) {
+        task->set_precedes_erased_purge(was_assigned_before_purge(transaction.history, outcome));
       }
       // The doubt stops a resubmission of the task from running.
       return doubt_restored_task(transaction, std::move(*task));

@@ -213,6 +213,9 @@ bool may_have_closed_and_been_purged(const SiteHistory& history, const proto::Ta
   const std::uint32_t generation =
       is_open(task.state()) ? history.get_generation() : get_close_generation(task);
   const std::int64_t bound_ms = get_erased_purge_bound_ms(history.get_record(), expired_before_ms);
+  if (task.lacks_content() && task.precedes_erased_purge() && task.alarm() == proto::ALARM_NONE) {
+    return true;
+  }
   // Another history can lack the alarm, requeue or unreported attempt that keeps the task.
   if (!is_purgeable(history, task) && generation < history.get_generation() &&
       get_close_time_ms(task) < bound_ms) {
