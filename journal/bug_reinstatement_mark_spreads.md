@@ -8,3 +8,5 @@
 - **Failed attempt:** clearing the mark when a replica joins a later range of terms. It fixed 812, but in 4015 the range was the same.
 - **Test:** `tests/sim/virtual/regressions/reinstatement_mark_spreads_812.toml`.
 - **Cost:** none. A disk that is rolled back to a marked store can still cause a hold, which `ledger resume` ends.
+- **Open:** in the regression scenario `consumer_rereads_events_690.toml`, which is expected to fail, elections within 6 s of a reinstatement start two
+  more generations, and the simulated operator does not resume again. Which replica kept the mark was not traced.
