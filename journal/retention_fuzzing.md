@@ -25,6 +25,8 @@ The simulator was at fault in these:
 | 2030, 2223 | The final read showed the earlier task with a reused id, and the checker took it for the later one, whose pick was lost with its arm's journal | The history records the picked attempt |
 | 5030, 6124 | The checker gave a resolution to the later task, although the earlier one's report had confirmed it | The same attempt decides |
 
+Seeds 4127 and 4337 showed a brain that kept routing to the leader of a replaced history, which is fixed.
+
 Seeds 4453, 5047, 10014 and 10515 still fail, and are false findings: "the task was picked, and the event feed lacks that". The task is missing in the final read,
 because a restore erased it and its arm lost its journal. The checker infers `picked` from a purge that the restore erased too, and the purge had overtaken the consumer.
 

@@ -147,7 +147,10 @@ void record_late_outcome(TaskTransaction& transaction, proto::Task task, RobotId
   }
   interrupt_attempt_record(task, transaction.command.time_ms());
   if (!is_open(state)) {
-    transaction.set_alarm(task, proto::ALARM_PICKED_AFTER_CLOSE);
+    // The erased history has retried or reused the id, and an alarm would hide its next use.
+    if (!is_retryable(task) || !precedes_recorded_purge(transaction.history, outcome)) {
+      transaction.set_alarm(task, proto::ALARM_PICKED_AFTER_CLOSE);
+    }
   } else if (state >= TASK_STATE_STARTED && task.has_robot_id()) {
     transaction.set_alarm(task, proto::ALARM_PICKED_AFTER_RESTART);
     add_unreported_attempt(task, TASK_STATE_STARTED);
