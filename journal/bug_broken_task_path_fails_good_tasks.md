@@ -6,8 +6,7 @@
 - **Cause:** only the example told a broken process from a bad input, and the default example has no task.
 - **Fix:** the adapter keeps the inputs of two tasks that succeeded. If a task raises and no task of its batch gets a chunk, it
   runs the input of another task, of another robot if it has one. If that [raises too](bug_finished_task_reference_restarts_worker.md), the worker fails.
-- **Bound on restarts:** the failure belongs to the batch that raised, so a task that breaks each process is quarantined like one
-  that crashes it. The next process runs the failed reference in its warm-up. If it raises again, the reference is discarded, so
+- **Bound on restarts:** a task that breaks each process also raises, so its robot is quarantined. The next process runs the failed reference in its warm-up. If it raises again, the reference is discarded, so
   an input that has become invalid causes one restart.
 - **Rejected:** failing the worker when the scheduler's calibration raises. A failed calibration excuses the trial before it, so a
   task that breaks the process would restart workers without a backoff. Keeping the reference in the worker process: a task that

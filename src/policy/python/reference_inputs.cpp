@@ -13,6 +13,8 @@ constexpr Duration kReferenceCheckInterval = 1s;
 // Bounds the restarts of a policy that raises on the inputs of finished tasks.
 constexpr Duration kSuspensionDuration = std::chrono::hours(1);
 constexpr int kMaxOtherExceptionCount = 2;
+// A short outage of a service that the policy calls must not restart every brain's workers.
+constexpr Duration kMinFailureDuration = 2s;
 
 bool has_same_robot(const PolicyInput& left, const PolicyInput& right) {
   return left.site_id == right.site_id && left.robot_id == right.robot_id;
@@ -31,7 +33,7 @@ const PolicyInput* ReferenceInputs::handle_batch(BrainTime now, std::span<const 
   for (std::size_t index = 0; index < inputs.size(); ++index) {
     if (inputs[index].task && std::ranges::count(faults, index, &InputFault::input_index) == 0) {
       has_task_chunk = true;
-      other_exception_count_ = 0;
+      evidence_.reset();
       update_inputs(now, inputs[index]);
     }
   }
@@ -54,16 +56,25 @@ const PolicyInput* ReferenceInputs::handle_batch(BrainTime now, std::span<const 
 }
 
 bool ReferenceInputs::record_check(BrainTime now, const std::optional<InputFault>& fault) {
-  // A broken process tends to repeat one message. Another can mean that the data of the
-  // reference's task has been deleted, so it counts only if it recurs while no task succeeds.
-  if (fault && (fault->message == pending_failure_.message ||
-                ++other_exception_count_ > kMaxOtherExceptionCount)) {
-    other_exception_count_ = 0;
-    return false;
-  }
-  checked_failure_ = pending_failure_;
   next_check_time_ = now + kReferenceCheckInterval;
-  return true;
+  if (!fault) {
+    checked_failure_ = pending_failure_;
+    evidence_.reset();
+    return true;
+  }
+  evidence_ = evidence_.value_or(FailureEvidence{now});
+  // A broken process tends to repeat one message. Another can mean that the data of the
+  // reference's task has been deleted, so it counts only if it recurs for further failures.
+  if (fault->message != pending_failure_.message &&
+      ++evidence_->other_exception_count <= kMaxOtherExceptionCount) {
+    checked_failure_ = pending_failure_;
+    return true;
+  }
+  if (now < evidence_->start_time + kMinFailureDuration) {
+    return true;
+  }
+  evidence_.reset();
+  return false;
 }
 
 void ReferenceInputs::suspend_checks(BrainTime now) {

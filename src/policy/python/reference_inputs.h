@@ -35,6 +35,12 @@ class ReferenceInputs {
     bool operator==(const TaskFailure&) const = default;
   };
 
+  // The exceptions of references since a task or a reference last succeeded.
+  struct FailureEvidence {
+    BrainTime start_time;
+    int other_exception_count = 0;  // With another message than the task's.
+  };
+
   void update_inputs(BrainTime now, const PolicyInput& input);
   const PolicyInput* select_input(const PolicyInput& failed_input);
 
@@ -44,8 +50,7 @@ class ReferenceInputs {
   std::size_t selected_index_ = 0;
   TaskFailure pending_failure_;
   std::optional<TaskFailure> checked_failure_;  // A reference input has run after it.
-  // The references that have raised with another message than the task, since a task succeeded.
-  int other_exception_count_ = 0;
+  std::optional<FailureEvidence> evidence_;
 };
 
 }  // namespace fleetbrain

@@ -2,12 +2,16 @@
 #include <unistd.h>
 
 #include <fstream>
+#include <thread>
 
 #include "fixtures/policy_input.h"
 #include "policy/python/python_policy.h"
 
 namespace fleetbrain {
 namespace {
+
+// Longer than it takes to detect a broken process.
+constexpr Duration kDetectionTime = 3500ms;
 
 class ReferenceInputsTest : public testing::Test {
  protected:
@@ -32,6 +36,18 @@ class ReferenceInputsTest : public testing::Test {
     return result ? "" : result.error().message;
   }
 
+  // Repeats the task until the worker fails, and returns its error, or until `timeout`.
+  std::string repeat_task(std::uint32_t robot_id, const std::string& task_id,
+                          const std::string& effect, Duration timeout = 20s) {
+    const BrainTime deadline = read_brain_clock() + timeout;
+    std::string error;
+    while (error.empty() && read_brain_clock() < deadline) {
+      error = run_task(robot_id, task_id, effect);
+      std::this_thread::sleep_for(20ms);
+    }
+    return error;
+  }
+
   std::optional<PythonPolicy> policy;
   std::vector<Trajectory> chunks{1};
 };
@@ -39,7 +55,8 @@ class ReferenceInputsTest : public testing::Test {
 TEST_F(ReferenceInputsTest, ProcessThatRaisesOnEveryTaskFailsAfterEachRestart) {
   ASSERT_EQ(run_task(0, "good"), "");
   for (int restart_count = 0; restart_count < 3; ++restart_count) {
-    EXPECT_THAT(run_task(1, "bad", "break_process"), testing::HasSubstr("illegal memory access"));
+    EXPECT_THAT(repeat_task(1, "bad", "break_process"),
+                testing::HasSubstr("illegal memory access"));
     ASSERT_TRUE(policy->warm_up());
   }
   EXPECT_EQ(run_task(0, "good"), "");
@@ -49,7 +66,7 @@ TEST_F(ReferenceInputsTest, ProcessThatRaisesOnEveryTaskFailsAfterEachRestart) {
 TEST_F(ReferenceInputsTest, BrokenProcessOfASingleRobotFails) {
   ASSERT_EQ(run_task(0, "first"), "");
   ASSERT_EQ(run_task(0, "second"), "");
-  EXPECT_NE(run_task(0, "second", "break_process"), "");
+  EXPECT_NE(repeat_task(0, "second", "break_process"), "");
 }
 
 TEST_F(ReferenceInputsTest, BadTaskKeepsTheWorkerAndIsCheckedOnce) {
@@ -65,17 +82,12 @@ TEST_F(ReferenceInputsTest, BadTaskKeepsTheWorkerAndIsCheckedOnce) {
   ASSERT_EQ(run_task(0, "good"), "");
   // The worker repeats its example every 2 s, so the number of those calls is not fixed.
   EXPECT_LT(chunks[0].positions.at(0) - first_call_count, 2 * kAttemptCount);
-  const BrainTime deadline = read_brain_clock() + 20s;
-  std::string error;
-  while (error.empty() && read_brain_clock() < deadline) {
-    error = run_task(1, "bad", "break_process");
-  }
-  EXPECT_NE(error, "");
+  EXPECT_NE(repeat_task(1, "bad", "break_process"), "");
 }
 
 TEST_F(ReferenceInputsTest, TaskIsNoReferenceForItself) {
   ASSERT_EQ(run_task(0, "only"), "");
-  EXPECT_EQ(run_task(0, "only", "break_robot"), "");
+  EXPECT_EQ(repeat_task(0, "only", "break_robot", kDetectionTime), "");
 }
 
 TEST_F(ReferenceInputsTest, BadRobotIsComparedWithAnotherRobot) {
@@ -83,7 +95,7 @@ TEST_F(ReferenceInputsTest, BadRobotIsComparedWithAnotherRobot) {
     ASSERT_NO_FATAL_FAILURE(SetUp());
     ASSERT_EQ(run_task(0, "first"), "");
     ASSERT_EQ(run_task(1, "second"), "");
-    EXPECT_EQ(run_task(bad_robot_id, "third", "break_robot"), "");
+    EXPECT_EQ(repeat_task(bad_robot_id, "third", "break_robot", kDetectionTime), "");
   }
 }
 
@@ -91,14 +103,14 @@ TEST_F(ReferenceInputsTest, ReferenceThatANewProcessRefusesCausesOneRestart) {
   const std::string path = testing::TempDir() + "expired_task_" + std::to_string(getpid());
   ASSERT_EQ(run_task(0, path), "");
   std::ofstream(path).close();
-  EXPECT_NE(run_task(1, "first", "raise"), "");
+  EXPECT_NE(repeat_task(1, "first", "raise"), "");
   EXPECT_TRUE(policy->warm_up());
-  EXPECT_EQ(run_task(1, "second", "raise"), "");
+  EXPECT_EQ(repeat_task(1, "second", "raise", kDetectionTime), "");
   std::filesystem::remove(path);
   // Further references that expire cause none.
   ASSERT_EQ(run_task(0, path), "");
   std::ofstream(path).close();
-  EXPECT_EQ(run_task(1, "third", "raise"), "");
+  EXPECT_EQ(repeat_task(1, "third", "raise", kDetectionTime), "");
   std::filesystem::remove(path);
 }
 
