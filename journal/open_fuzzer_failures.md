@@ -40,10 +40,11 @@ Tasks with labels that starve on a full brain are [fixed](bug_labeled_task_starv
 
 ## After a reinstatement
 
-`consumer_rereads_events_690.toml` was run with the seeds 690 and 1 to 30. Neither finding was traced.
+`consumer_rereads_events_690.toml` was run with the seeds 690 and 1 to 30.
 
 - **P3 on seeds 12, 16 and 26:** a task was picked, and the event feed lacks that. They fail with and without the step of the clock mapping.
-- **P4 on seeds 690 and 18:** 39 and 35 tasks stay open after the faults. That step changed their histories, which passed before. The first is an expected failure.
+- **P4 on seeds 690 and 18:** 39 and 35 tasks stay open after the faults. In the first, an expected failure, each of two later elections
+  [starts another hold](bug_reinstatement_mark_spreads.md), which the simulated operator does not resume.
 
 ## Scenarios
 
