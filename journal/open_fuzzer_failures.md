@@ -42,7 +42,8 @@ Tasks with labels that starve on a full brain are [fixed](bug_labeled_task_starv
 
 `consumer_rereads_events_690.toml` was run with the seeds 690 and 1 to 30.
 
-- **P3 on seeds 12, 16 and 26:** a task was picked, and the event feed lacks that. They fail with and without the step of the clock mapping.
+- **P3 on seeds 12, 16 and 26:** a task was picked, and the event feed lacks that. Seed 12 is a [false finding](retention_fuzzing.md#found): the reinstatement discarded
+  the pick and its purge, the arm restarted on an older journal, and the operator accepted it by name. The other two were not traced.
 - **P4 on seeds 690 and 18:** 39 and 35 tasks stay open after the faults. In the first, an expected failure, each of two later elections
   [starts another hold](bug_reinstatement_mark_spreads.md), which the simulated operator does not resume.
 
