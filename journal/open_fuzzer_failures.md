@@ -49,5 +49,6 @@ Tasks with labels that starve on a full brain are [fixed](bug_labeled_task_starv
 
 ## Scenarios
 
-`contended_two_streams` misses its rate on seed 2 (8.93 Hz against 9), which was not traced. `grey_failures` passes on seed 2 now, although no change was aimed at it.
+`contended_two_streams` misses its rate on seed 2 (8.73 Hz against 9; 8.95 before the ported rules). `long_wan_crash` newly misses its recovery on seed 5, and
+`camera_300` another limit than before on seed 5. None was traced. `grey_failures` passes on seed 2 now, although no change was aimed at it.
 The power-on of workload sweep seed 83 is marginal for P5. The scheduler's misses have [their own traces](open_scheduler_scenario_misses.md).
