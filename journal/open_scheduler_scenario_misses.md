@@ -13,4 +13,4 @@ Traced in virtual time from `fleetsim export`, with one seed of each scenario. N
 `fleet`, seeds 2-4, was not traced.
 
 The scenario `one_task_at_a_time` of commit 1cf4112 violates P5 on 9 of the seeds 1-30, and on 14 before
-[tasks with labels reserved capacity](bug_labeled_task_starves_on_full_brain.md). It was not traced, and CI does not run it.
+[tasks with labels reserved capacity](bug_labeled_task_starves_on_full_brain.md). It is an [expected failure](open_fuzzer_failures.md#causes).
