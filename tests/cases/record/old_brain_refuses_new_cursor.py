@@ -49,6 +49,7 @@ for _ in range(6):  # A client can start at any of its brains.
             require_condition(next(client.follow_picks(cursor)).sequence == 2, "sequence is not 2")
         except ApiError as error:
             errors.append(error)
+cluster.project = PROJECT
 for _ in range(6):  # The command selects a random brain.
     result = cluster.run_command("picks", SITE, "--after", cursor, check=False)
     errors += [result.stderr] if result.returncode != 0 else []
