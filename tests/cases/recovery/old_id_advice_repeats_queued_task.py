@@ -6,6 +6,8 @@ client submits its unfinished tasks again (step 5 of the checklist), and follows
 Control input: the restore is one day later.
 """
 
+import time
+
 from case_harness import IS_CONTROL, finish_case, require_condition, wait_until
 from cluster_harness import SITE, SITE_PATH, Cluster
 from recovery_support import (
@@ -30,6 +32,7 @@ add_task_settings(cluster, retention_days=2)
 cluster.start_brains()
 start_suction_arms(cluster, 0)
 cluster.wait_for_cloud_control()
+time.sleep(2)  # A kill before the first boot is on disk would leave an incomplete journal.
 cluster.kill_arms()
 require_condition(submit_order("tote").status == 201, "the task was refused")
 cluster.run_command("ledger", "backup", SITE, "north.backup")
