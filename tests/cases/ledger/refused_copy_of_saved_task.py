@@ -11,7 +11,7 @@ import itertools
 import socket
 import time
 
-from case_harness import IS_CONTROL, finish_case, require_condition, wait_until
+from case_harness import IS_CONTROL, finish_case, require_condition, set_case_timeout, wait_until
 from cluster_harness import SITE_PATH, format_counts
 from ledger_support import FaultCluster, PeerLink, start_thread
 
@@ -24,6 +24,8 @@ ARM = """
 """
 GATEWAY_ID = 3
 BULK_SIZE = 150
+
+set_case_timeout(170)
 
 
 class InterruptibleLink(PeerLink):
@@ -45,14 +47,19 @@ class InterruptibleLink(PeerLink):
             pass
 
 
+def is_load_required():
+    """A 429 depends on a race, so the load continues beyond `deadline` until there is one."""
+    return time.monotonic() < deadline + (0 if 429 in list(statuses.values()) else 90)
+
+
 def submit_background_tasks(brain_id):
     tasks = [{"id": f"wave-{brain_id}-{index}", "robot": 9} for index in range(900)]
-    while time.monotonic() < deadline:
+    while is_load_required():
         cluster.send_request("POST", f"{SITE_PATH}/tasks", {"tasks": tasks}, brain_id=brain_id)
 
 
 def interrupt_links():
-    while time.monotonic() < deadline:
+    while is_load_required():
         for is_down, duration_s in ((False, 1.7), (True, 0.3)):
             InterruptibleLink.is_down = is_down and not IS_CONTROL
             time.sleep(duration_s)
@@ -70,11 +77,11 @@ for replica_id in range(3):
     cluster.set_disk_fault(replica_id, sync_delay_ms=200)
 first_leader = cluster.get_leader()
 deadline = time.monotonic() + 35
+statuses = {}
 threads = [start_thread(submit_background_tasks, replica_id) for replica_id in range(3)]
 threads.append(start_thread(interrupt_links))
-statuses = {}
 for bulk_index in itertools.count():
-    if time.monotonic() > deadline:
+    if not is_load_required():
         break
     # Only the first task of each request can run.
     tasks = [{"id": f"order-{bulk_index}"}] + [
