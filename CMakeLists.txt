@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(fleetbrain VERSION 0.4.0 LANGUAGES C CXX
+project(fleetbrain VERSION 0.5.0 LANGUAGES C CXX
         DESCRIPTION "Leased remote control of warehouse robots")
 
 set(CMAKE_CXX_STANDARD 20)
