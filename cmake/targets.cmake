@@ -42,7 +42,7 @@ function(fleetbrain_add_executable name)
   fleetbrain_configure_target(${name} ${ARGN})
 endfunction()
 
-# glibc's allocator takes 12% of a loaded brain's CPU time (journal/brain_wakeups.md), and as much of
+# glibc's allocator takes 12% of a loaded brain's CPU time (journal/decisions/brain/brain_wakeups.md), and as much of
 # a virtual run's. A sanitizer brings its own.
 function(fleetbrain_use_mimalloc target)
   if(NOT FLEETBRAIN_SANITIZERS)

@@ -102,7 +102,7 @@ struct TaskConfig {
   std::optional<Duration> max_permit_duration;
   // A task may be purged this long after it has closed, which bounds the store's size. Absent by
   // default, because a purged id can run again. Set it once the warehouse system never resubmits an
-  // id that late (journal/retention.md).
+  // id that late (journal/decisions/ledger/retention.md).
   std::optional<std::chrono::days> retention;
 
   // A site commits this value once, and limits its permits to it from then on.

@@ -4,7 +4,8 @@
 
 namespace fleetbrain {
 
-// How messages larger than one packet travel. journal/fragment_repair.md compares the settings.
+// How messages larger than one packet travel. journal/decisions/link/fragment_repair.md compares
+// the settings.
 struct ChannelOptions {
   // One parity fragment is sent for this many data fragments; 0 sends none.
   std::uint8_t parity_group_size = 16;

@@ -3,7 +3,8 @@
 #include "fleetbrain/time.h"
 
 // How long a robot's sync may wait for others, so that they share a wake-up, a peer message and a
-// disk sync (journal/brain_wakeups.md). A robot under cloud control adds both to its timeout.
+// disk sync (journal/decisions/brain/brain_wakeups.md). A robot under cloud control adds both to
+// its timeout.
 namespace fleetbrain {
 
 // The mean interval between the syncs of a robot whose state does not change.

@@ -86,7 +86,8 @@ rocksdb::Options make_options(const std::shared_ptr<rocksdb::Cache>& cache) {
   options.bytes_per_sync = 1 << 20;
 
   // A scan steps over every deletion marker, so the table files that a purge writes are compacted
-  // at once (journal/retention.md). The collector's window advances in steps, hence its slack.
+  // at once (journal/decisions/ledger/retention.md). The collector's window advances in steps,
+  // hence its slack.
   options.table_properties_collector_factories.push_back(
       rocksdb::NewCompactOnDeletionCollectorFactory(kMaxConsecutiveDeletionCount * 9 / 8,
                                                     kMaxConsecutiveDeletionCount));

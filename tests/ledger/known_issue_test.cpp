@@ -9,7 +9,7 @@ namespace {
 
 using RecoveryKnownIssueTest = RetentionTest;
 
-// See journal/limit_restore.md.
+// See journal/open/limit_restore.md.
 TEST_F(RecoveryKnownIssueTest, OldJournalGetsTheNewestPickRepeated) {
   submit_task("a");
   const MemoryStateStore backup = site.store;
@@ -23,7 +23,7 @@ TEST_F(RecoveryKnownIssueTest, OldJournalGetsTheNewestPickRepeated) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_repeated) << "repeated pick", "repeated pick");
 }
 
-// See journal/bug_old_journal_recounts_purged_pick.md.
+// See journal/bugs/0.4.0/bug_old_journal_recounts_purged_pick.md.
 TEST_F(RecoveryKnownIssueTest, OldJournalWithoutAPositionPutsAPurgedPickInDoubt) {
   const proto::AttemptKey key = pick_task("a").key();
   pick_task("b");
@@ -34,7 +34,7 @@ TEST_F(RecoveryKnownIssueTest, OldJournalWithoutAPositionPutsAPurgedPickInDoubt)
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_task("a")) << "recreated task", "recreated task");
 }
 
-// See journal/bug_purge_after_unnoticed_slow_clock.md.
+// See journal/bugs/0.4.0/bug_purge_after_unnoticed_slow_clock.md.
 TEST_F(RecoveryKnownIssueTest, SlowClockAfterADowntimePurgesATaskEarly) {
   pick_task("before");
   site.wall_start += days(40) - days(35);  // The downtime, and the clock's error.

@@ -90,7 +90,7 @@ TEST_F(ElectionTest, ElectsALeaderIfAVoteTakesThreeSecondsToSync) {
 
 using ElectionKnownIssueTest = GroupFixture;
 
-// See journal/limit_long_round_trip.md.
+// See journal/open/limit_long_round_trip.md.
 TEST_F(ElectionKnownIssueTest, RoundTripAboveTheLongestCampaignElectsNoLeader) {
   group.emplace(GroupSettings{.min_delay = 3000ms, .max_delay = 3010ms});
   group->start_stopped_members();

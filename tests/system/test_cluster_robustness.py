@@ -1,6 +1,6 @@
 """Failures reported for other systems that the cluster must exclude.
 
-journal/field_reports.md lists all of them with their tests.
+journal/reviews/field_reports.md lists all of them with their tests.
 """
 
 import json

@@ -75,7 +75,8 @@ int run_program(int argument_count, char** arguments) {
       "run", "Run a scenario with the production cores on both; exits as fleetsim does for ns-3");
   run->add_option("FILE", path, "A scenario with one access point")->required();
   // Off by default: after a drop, ns-3 3.37 repeats a block ack request without backing off, which
-  // overstates a collapse. Use it as a pessimistic bound; see journal/contention_model.md.
+  // overstates a collapse. Use it as a pessimistic bound; see
+  // journal/decisions/link/contention_model.md.
   run->add_flag("--drop-packets", drops_packets,
                 "Apply the model's attempt limit and packet lifetime in ns-3 too");
 

@@ -15,7 +15,8 @@ namespace fleetbrain {
 
 // Finds the robots whose inputs make the policy raise, crash, hang or overrun, and keeps those
 // inputs from it. Each robot of a failed batch needs a trial: a batch of its own. A failed trial
-// starts a quarantine, and another trial follows that. See journal/fault_isolation.md.
+// starts a quarantine, and another trial follows that. See
+// journal/decisions/brain/fault_isolation.md.
 class FaultIsolation {
  public:
   struct Refusal {

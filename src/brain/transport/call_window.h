@@ -13,7 +13,7 @@ namespace fleetbrain {
 
 // Limits the robot calls that one brain has in progress at one site's leader. Robots repeat
 // unanswered calls, so without a limit a leader that falls behind gets ever more work, misses its
-// heartbeats, and passes the whole backlog to its successor (journal/largest_site.md).
+// heartbeats, and passes the whole backlog to its successor (journal/measurements/largest_site.md).
 class CallWindow {
  public:
   struct Call {

@@ -16,7 +16,7 @@ struct ReadLimits {
 };
 
 // Decides when a brain reads its requests, because a wake-up costs more CPU time than a chunk does
-// (journal/brain_wakeups.md). Performs no I/O and reads no clock.
+// (journal/decisions/brain/brain_wakeups.md). Performs no I/O and reads no clock.
 //
 // While every worker is busy no batch can start, so the next worker to finish does the reading. At
 // a high packet rate the CPU, not the policy, can be the limit. Then reads are also spaced out,

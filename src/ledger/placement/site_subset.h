@@ -19,7 +19,7 @@ struct SubsetMember {
 
 // Returns the brains that a site uses, sorted by id. Every process derives the same subsets from
 // the configuration, and each brain's weights have the same sum over all sites, so leaders that
-// cannot hear each other still load the pool evenly. See journal/placement.md.
+// cannot hear each other still load the pool evenly. See journal/decisions/placement/placement.md.
 std::vector<SubsetMember> compute_site_subset(const ClusterConfig& config, SiteId site_id);
 
 }  // namespace fleetbrain

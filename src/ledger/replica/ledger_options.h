@@ -22,7 +22,7 @@ struct LedgerOptions {
   Duration max_reopen_delay = 1s;
   // A leader or follower without writes syncs this often, so that a hung disk shows in its health.
   // A brain sets it. Virtual runs do not read the health
-  // (journal/bug_hung_disk_replica_looks_healthy.md).
+  // (journal/bugs/0.4.0/bug_hung_disk_replica_looks_healthy.md).
   std::optional<Duration> idle_sync_interval;
   // Requests beyond either limit get STATUS_OVERLOADED.
   std::size_t max_pending_request_count = 1 << 16;

@@ -12,7 +12,8 @@ namespace {
 
 using proto::LedgerRequest;
 
-// A full window occupies the leader's thread for about 10 ms (journal/client_isolation.md).
+// A full window occupies the leader's thread for about 10 ms
+// (journal/decisions/operations/client_isolation.md).
 constexpr std::size_t kWindowSize = 1 << 20;
 constexpr std::size_t kRequestCost = 1 << 10;
 constexpr std::size_t kRecordCost = 256;

@@ -3,7 +3,7 @@
 #include "ledger/state/task_transaction.h"
 
 // How often and how soon a task is retried, and when a robot is suspended from assignment.
-// journal/task_retries.md has the reasons for the values.
+// journal/decisions/ledger/task_retries.md has the reasons for the values.
 namespace fleetbrain {
 
 // Ends an attempt that has not moved the item. The task is queued again, or fails if it has reached

@@ -6,8 +6,8 @@
 
 namespace fleetbrain {
 
-// The thresholds of the permit gate; journal/permit_gate.md derives them. Widths are fractions of
-// the gripper's range.
+// The thresholds of the permit gate; journal/decisions/robot/permit_gate.md derives them. Widths
+// are fractions of the gripper's range.
 // A smaller change of the command neither grips nor releases an item.
 inline constexpr double kMinGripTravel = 0.02;
 // Bounds a policy's flutter, and the error of an undeclared sensor.

@@ -7,7 +7,7 @@
 #include "protocol/channel_options.h"
 #include "support/common/datagram.h"
 
-// journal/link_control.md has the measurements behind these values.
+// journal/decisions/link/link_control.md has the measurements behind these values.
 namespace fleetbrain {
 namespace {
 

@@ -14,7 +14,8 @@ constexpr Duration kSifs = 16us;
 constexpr Duration kAifs = kSifs + 3 * kSlotTime;
 constexpr Duration kPreambleTime = 44us;
 constexpr Duration kControlFrameTime = 30us;  // RTS, CTS or block ack.
-// Stands for the senders' response timeouts. Fitted to ns-3; see journal/contention_model.md.
+// Stands for the senders' response timeouts. Fitted to ns-3; see
+// journal/decisions/link/contention_model.md.
 constexpr Duration kCollisionRecoveryTime = 30us;
 constexpr Duration kVideoTxopLimit = 4096us;
 constexpr std::uint32_t kMacOverheadBytes = 44;

@@ -272,7 +272,7 @@ TEST_F(CoverageTest, ProvenCapacityIsThatOfTheBatchSizesThatHaveRun) {
 
 class CoverageKnownIssueTest : public CoverageTest {};
 
-// See journal/bug_interrupted_arm_stops_all_tasks.md.
+// See journal/open/bug_interrupted_arm_stops_all_tasks.md.
 TEST_F(CoverageKnownIssueTest, TaskThatNeverEndsStarvesAnotherLayout) {
   start_conflicting_layouts();
   robots[0].has_task = true;
@@ -282,7 +282,7 @@ TEST_F(CoverageKnownIssueTest, TaskThatNeverEndsStarvesAnotherLayout) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(robots[3].chunk_count, 0) << "starved", "starved");
 }
 
-// See journal/bug_drain_stops_slow_policy_arm.md.
+// See journal/bugs/0.4.0/bug_drain_stops_slow_policy_arm.md.
 TEST_F(CoverageKnownIssueTest, MoveToACalibratingBrainStopsTheArm) {
   batch_base = 300ms;
   start_robots(1);

@@ -9,7 +9,7 @@
 namespace fleetbrain {
 namespace {
 
-// See journal/limit_snapshot_transfer_restarts.md.
+// See journal/open/limit_snapshot_transfer_restarts.md.
 TEST(ReplicaKnownIssueTest, SnapshotTransferStartsAgainAfterARestart) {
   TestCluster cluster({});
   cluster.bootstrap_disks();
@@ -36,7 +36,7 @@ TEST(ReplicaKnownIssueTest, SnapshotTransferStartsAgainAfterARestart) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(begin_keys.front(), "") << "first key", "first key");
 }
 
-// See journal/limit_shared_request_window.md.
+// See journal/open/limit_shared_request_window.md.
 TEST(ReplicaKnownIssueTest, BacklogOfOneClientRefusesAnotherClientsRead) {
   proto::LedgerRequest large_read;
   large_read.mutable_read_picks()->set_limit(10'000);

@@ -167,7 +167,7 @@ TEST(OldReplicaTest, RefusesARobotOfAGenerationFromAFastClock) {
   }
 }
 
-// See journal/bug_discarded_generation_locks_out_arm.md.
+// See journal/bugs/0.4.0/bug_discarded_generation_locks_out_arm.md.
 TEST(OldReplicaKnownIssueTest, ColdStartRefusesAServedRobotWhoseJournalHasNoSavedOutcome) {
   TestCluster cluster({});
   cluster.bootstrap_disks();

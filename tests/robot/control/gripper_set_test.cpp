@@ -177,7 +177,7 @@ TEST_F(TwoGripperTest, GripperThatLostItsItemBlocksTheOtherUntilItOpens) {
 
 using TwoGripperKnownIssueTest = TwoGripperTest;
 
-// See journal/bug_opening_gripper_blocks_other.md.
+// See journal/open/bug_opening_gripper_blocks_other.md.
 TEST_F(TwoGripperKnownIssueTest, SlowOpeningOfAnEmptyGripperBlocksTheOther) {
   move_joints({0, 0.07, 0.07}, ClosingRule::kNoTask);
   grippers.start_permit();

@@ -35,7 +35,7 @@ class GripKnownIssueTest : public RobotFixture {
   GripperModel model;
 };
 
-// See journal/limit_two_items_in_one_gripper.md.
+// See journal/open/limit_two_items_in_one_gripper.md.
 TEST_F(GripKnownIssueTest, EchoedWidthHidesTheExchangeOfAnItem) {
   model.feedback = GripperModel::Feedback::kEcho;
   model.item = {.width = 0.06};
@@ -46,7 +46,7 @@ TEST_F(GripKnownIssueTest, EchoedWidthHidesTheExchangeOfAnItem) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(model.sample.is_holding) << "second item", "second item");
 }
 
-// See journal/limit_presumed_release.md.
+// See journal/open/limit_presumed_release.md.
 TEST_F(GripKnownIssueTest, WideningOfEmptyFingersSpendsThePermit) {
   ASSERT_NEAR(move_gripper(0.056), 0.056, 1e-4);
   move_arm();
@@ -55,7 +55,7 @@ TEST_F(GripKnownIssueTest, WideningOfEmptyFingersSpendsThePermit) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(width, 0, 1e-4) << "refused grasp", "refused grasp");
 }
 
-// See journal/limit_old_or_lost_journal.md.
+// See journal/open/limit_old_or_lost_journal.md.
 class RestartKnownIssueTest : public GripKnownIssueTest {
  protected:
   // Returns the command after a restart, before which the fingers were moved to `width`.
@@ -110,7 +110,7 @@ class LatencyKnownIssueTest : public GripKnownIssueTest {
   }
 };
 
-// See journal/limit_old_or_lost_journal.md.
+// See journal/open/limit_old_or_lost_journal.md.
 TEST_F(LatencyKnownIssueTest, RestartDuringAnOpeningNarrowsTheCommandButGripsNothing) {
   model.item = {.width = 0.03};
   move_gripper(0.02);
@@ -125,7 +125,7 @@ TEST_F(LatencyKnownIssueTest, RestartDuringAnOpeningNarrowsTheCommandButGripsNot
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(width, 0.05) << "narrower command", "narrower command");
 }
 
-// See journal/limit_blocked_joint_release.md.
+// See journal/open/limit_blocked_joint_release.md.
 TEST(MotionKnownIssueTest, ReleasedJointExceedsThePlannedSpeed) {
   ScriptedCluster cluster;
   const RobotTime block_time = cluster.get_time() + 2s;
@@ -147,7 +147,7 @@ TEST(MotionKnownIssueTest, ReleasedJointExceedsThePlannedSpeed) {
                           "excess speed");
 }
 
-// See journal/limit_stale_data_without_capture_time.md.
+// See journal/open/limit_stale_data_without_capture_time.md.
 TEST(FrameKnownIssueTest, CameraThatIsFrozenFromItsFirstFrameNeverAges) {
   FrameTracker tracker;
   const std::vector<Tensor> tensors{{"wrist", ElementType::kUint8, {1, 1}, "a"}};

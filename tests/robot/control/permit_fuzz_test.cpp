@@ -288,7 +288,7 @@ TEST_P(PermitFuzzTest, PermittedGraspCompletesAndSurvivesAResetAndARestart) {
   }
 }
 
-// Expected to fail: see journal/limit_false_contact_in_slow_closing.md.
+// Expected to fail: see journal/open/limit_false_contact_in_slow_closing.md.
 TEST(PermitKnownIssueTest, SlowClosingWithASensorOffsetSpendsThePermit) {
   EXPECT_FATAL_FAILURE(
       PermitFuzzRun(116, {GripSensorType::kWidth, Feedback::kFingers}).run_scripted_pick(),

@@ -319,7 +319,7 @@ TEST_F(OutcomeJournalTest, SetsAsideRecordsUntilTheirOwnerReturns) {
 
 using JournalKnownIssueTest = OutcomeJournalTest;
 
-// Expected to fail: see journal/bug_journal_of_another_site.md.
+// Expected to fail: see journal/bugs/0.4.0/bug_journal_of_another_site.md.
 TEST_F(JournalKnownIssueTest, JournalOfAnEarlierSdkBelongsToItsFirstUser) {
   // Robot 7 of site 0 wrote this file.
   const auto content =

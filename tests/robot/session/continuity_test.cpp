@@ -1,5 +1,6 @@
 // Failures that users of other remote-inference and robot middleware systems have reported, and
-// that the robot runtime must exclude. journal/field_reports.md lists all of them with their tests.
+// that the robot runtime must exclude. journal/reviews/field_reports.md lists all of them with
+// their tests.
 
 #include "robot/robot_fixture.h"
 

@@ -1,90 +1,0 @@
-# One history through restores and forced recoveries
-
-## Problem
-
-Four faults, all with default options:
-
-| Operator's action | Result | Cause |
-|---|---|---|
-| `ledger restore` on one replica of a healthy site | The other four discarded their stores; 100 tasks and 4 picks were lost | Any message of a higher generation made a member obsolete |
-| Two restores of one backup, or two forced recoveries | A feed consumer skipped picks; two leaders stayed | The generation was the surviving state's plus 1 |
-| {4,5,6} became {2,6,7}; 4, 5 and 6 restarted from older disks behind a partition | A second leader, also after the partition; 11 tasks ran again and 37 were lost | It looks like a power cut, and only terms were compared afterwards |
-| A restore after `robot disable` | The revoked key worked | Only the ledger knew of the revocation |
-
-## The number of a generation
-
-| Option | Verdict |
-|---|---|
-| Make `--generation` mandatory | The operator has just lost the only record of it |
-| A high-water mark beside the secrets | Each machine has its own copy, and a copy made with the backup is as old as the backup |
-| A random number | Epochs must also rise, and a boot count had 12 bits for it |
-| Ask the robots | They may all be off, and one stolen key could use up the site's generations |
-| Unix time in seconds | Chosen: no loss of disks erases the clock |
-
-Robots of the released SDK have a 32-bit boot count, so it cannot hold the time and a counter. It
-starts at the generation instead, and the ledger refuses the one boot that would overtake the clock.
-Attempts stay below 2^53, because they are JSON numbers. Terms do not, so the metric counts within the
-generation.
-
-This is the first rule that reads the wall clock. Three things limit a wrong one: a generation exceeds
-the surviving state's, a restore refuses a clock that is behind its backup, and a running robot that
-reports a later boot count moves its own epochs above it.
-
-Replicas restore at different times, so each proposes a generation and all take the highest. Two
-members that force a recovery in the same second would collide, so each uses only the seconds that are
-congruent to its index. That adds up to a second per member to a forced recovery.
-
-A cursor of a generation outside the ledger's history used to map to the start of the next generation.
-That is right when one backup is restored twice, but skips picks when a newer backup follows an older
-one. Refusing such cursors was tried first, and failed the audit, whose consumer continues through a
-forced recovery and a restore. A cursor now carries the start of each generation in its history, so the
-ledger finds the pick at which the two diverged.
-
-## Which history stays
-
-These were compared on paper; the last has a test for each row.
-
-| Rule | Fails when |
-|---|---|
-| The higher generation | One replica is restored |
-| The higher one, once it has a leader | An isolated member is forced while the majority works |
-| The lower one, if it has a leader | The old machines all return a week after a restore on new ones |
-| The lower one, if its quorum has run since before the higher one began | Chosen |
-
-A forced recovery or a restore asserts that the old quorum is gone. A quorum that ran through that
-moment disproves it. The start time is passed between members and is not stored, so it ends when all of
-them stop.
-
-## Replaced members
-
-Old disks and an old configuration behind a partition cannot be told from a power cut. Requiring a
-majority of all brains at a cold start would tell, but would tie each site to the others' machines. So
-there are two defences. The configuration's `replicas` prevents the election if it is current. And every
-message carries its sender's voters and their change count, which ends a second group at first contact,
-whatever its term.
-
-The second rule does not prove that a log has diverged: a member that was down during two replacements
-also copies the state again. It keeps its term and vote, so it does not count as a lost disk. 5,000 seeds
-of the core's simulation pass with it.
-
-Until first contact, the second group could still run tasks. Robots ignored it only if its term was lower,
-which is chance. Each sync now carries the newest pick count that the robot has seen, and a leader with
-fewer picks in that generation refuses it. It refuses that robot alone, or one stolen key could stop a
-site. The count is not in the journal: a robot that moves to a newly created cluster would be refused for
-ever. Clients keep no such state, so the second group still accepts tasks.
-
-## Delayed messages
-
-The first rule let any message with a leader prove a running quorum. [The fuzzer](operator_fuzzing.md)
-refuted that: after a correct restore, delayed messages of the stopped generation emptied every replica.
-
-## Revocations
-
-One empty file for each revocation, rather than one list: several brains and the CLI write without a
-lock, and copying a directory over another cannot remove a record.
-
-## Lost members
-
-If no disk was rolled back, any majority holds every commit. `declare-lost` supplies that fact for one
-recovery. It is not stored, because a stored flag would vouch for later rollbacks too. The command then
-removes the lost members, so the next restart needs no operator.

@@ -1,0 +1,24 @@
+# Limit: a restart with an old or a lost journal
+
+**Fixed part.** A failed or incomplete write, and a damaged journal, [mark the record as stale](../decisions/robot/grip_across_restarts.md).
+
+**Why the rest cannot be fixed.** The first command depends only on the journal and the first measurement. It cannot wait for the
+ledger, which may be unreachable. Each row has equal inputs and needs opposite commands.
+
+| Inputs | The fingers must close | They must not |
+|---|---|---|
+| No journal, 40 mm | They hold a 40 mm item | They are half open |
+| An open attempt with a grip at 40 mm, measured at 40 mm | The journal is current | It is an old copy, and they are half open |
+| The same, measured at 60 of 80 mm | The item has expanded | They were opened by hand, or the disk failed before a reboot |
+| A closing by under 10% from fully open, measured fully open | They hold an item that nearly fills them | They were opened by hand |
+
+The runtime follows the journal. A holding signal tells the third pair apart. Likewise, a wrong width in the very first
+measurement, other than a declared sensor's 0, equals that of fingers that were moved by hand.
+`RestartKnownIssueTest` shows the four rows. Fuzzer seed 900005260 is the last one: its simulated fingers open at a power-off, and the
+first command returns them by 3.4 mm, which gives a `position_jump_ratio` of 1.137.
+
+**A restart within the sensor's latency of an opening** measures a width below the journal's command, as after a closing that the journal has missed.
+The runtime follows the measurement, because the wider command would drop that closing's item. The fingers return to a width that they have passed while opening.
+Journaling the command's direction would separate most such restarts. It was not built: if the disk failed during an opening, a reboot
+would then drop the item of any later closing, which is worse than a motion that grips nothing.
+`LatencyKnownIssueTest.RestartDuringAnOpeningNarrowsTheCommandButGripsNothing` shows it.

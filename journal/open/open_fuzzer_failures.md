@@ -1,0 +1,54 @@
+# Fuzzer failures that are not fixed
+
+## Rate
+
+Seeds 900000001-900008000, before and after [the ported rules for P4](../bugs/0.4.0/bug_slow_recovery_on_long_routes.md):
+
+| Finding | Before | After |
+|---|---|---|
+| P8: one batch too many | 17 | 15 |
+| P4 | 10 | 9 |
+| P5: late chunks | 0 | 1, [fixed since](../bugs/0.4.0/bug_clock_mapping_step.md) |
+| Recoveries above 1.7 s, violations included | 63 | 41 |
+
+The second run included bounds on stalls that were undone later. **The rate of violations did not fall measurably,** although the traced scenarios pass. A seed's history changes with the code, so a seed that passes
+shows no fix. `.ci/expected_failures.txt` lists the failures among CI's seeds 1 to 3,000.
+
+The two runs also had three findings of P3 with reused ids, and one position jump (900005260). They preceded other fixes to retention and motion.
+Two of the three, 900003553 and 900004286, were rerun after those, and passed on 16 values of `seed` each. Their causes were not traced.
+
+## Causes
+
+The named scenarios are expected failures in `tests/sim/virtual/regressions/`.
+
+| Promise | Seeds or scenario | Cause | Attempt, or a rule that should fix it |
+|---|---|---|---|
+| P8 | `move_before_failure_is_known_609572`, `trial_on_two_owners_603163`, 900002759, 900004978 | The robot changes owner before its input's result is known | Not ported: in commit 1cf4112 the robot counts its input's failures across owners, which changes the protocol |
+| P8 | 900000429, 900002413, 900002494, 900007239 | A slow input's first quarantine lasts one period, and a kill or a pause then hides the next trial's result | [An excused trial no longer passes](../bugs/0.4.0/bug_long_batch_passes_trial.md); 900007239 still fails. A full first quarantine held healthy arms in 1cf4112 |
+| P8 | 900002703, 900003967 | Several workers run inputs of one robot at once | None tried |
+| P4 | `loss_after_boot_on_long_route_500006952`, 2938 | A boot, a probe and a chunk take a long round trip each | Measuring the round trip during the boot fixed the scenario, but [made chunks late at a power-on](../bugs/0.4.0/bug_slow_recovery_on_long_routes.md#measurements) |
+| P4 | `stall_at_long_horizon` | A stalled owner is detected late | Bounds of 1 s fixed it, but [stopped the arms of slow policies](../bugs/0.4.0/bug_slow_recovery_on_long_routes.md#measurements) |
+| P4 | 900000658 | The robot serves a quarantine while the checker expects its return | None tried |
+| P5 | `one_task_at_a_time`, 3 of 12 seeds | A brain that has run only batches of one admits one task at a time | Not ported: in 1cf4112 the brain also reports its throughput with batches of one |
+
+The other violations of P4 were not traced: 900000703, 900003100, 900003107, 900003357, 900005820, 900006778, 900007130 and 900007365.
+Commit 1cf4112 was never released. Its `journal/recovery_tail.md`, `fault_isolation.md` and `fuzzing.md` have further causes, such as a first request after a
+forced recovery that goes to a brain that is still down.
+
+Arms also need over 2 s to return after [stalls that were more than 0.5 s apart](../bugs/0.4.0/bug_arms_stay_shed_after_stalls.md). That has no test.
+Tasks with labels that starve on a full brain are [fixed](../bugs/0.4.0/bug_labeled_task_starves_on_full_brain.md) only within a site.
+
+## After a reinstatement
+
+`consumer_rereads_events_690.toml` was run with the seeds 690 and 1 to 30.
+
+- **P3 on seeds 12, 16 and 26:** a task was picked, and the event feed lacks that. Seed 12 is a [false finding](../decisions/testing/retention_fuzzing.md#found): the reinstatement discarded
+  the pick and its purge, the arm restarted on an older journal, and the operator accepted it by name. The other two were not traced.
+- **P4 on seeds 690 and 18:** 39 and 35 tasks stay open after the faults. In the first, an expected failure, each of two later elections
+  [starts another hold](../bugs/0.4.0/bug_reinstatement_mark_spreads.md), which the simulated operator does not resume.
+
+## Scenarios
+
+`contended_two_streams` misses its rate on seed 2 (8.73 Hz against 9; 8.95 before the ported rules). `long_wan_crash` newly misses its recovery on seed 5, and
+`camera_300` another limit than before on seed 5. None was traced. `grey_failures` passes on seed 2 now, although no change was aimed at it.
+The power-on of workload sweep seed 83 is marginal for P5. The scheduler's misses have [their own traces](open_scheduler_scenario_misses.md).
