@@ -20,10 +20,10 @@ class BrainCore::Implementation {
   Implementation(BrainTime now, const ClusterConfig& config, BrainId brain_id,
                  const ClusterSecrets& cluster_secrets, const SecretKey& random_seed,
                  BrainEnvironment& environment)
-      : robots(cluster_secrets, random_seed, environment),
+      : channels(cluster_secrets, random_seed, environment),
         isolation(environment),
-        scheduler(now, config, brain_id, cluster_secrets, robots, isolation, environment),
-        ledger_link(brain_id, robots, isolation, environment),
+        scheduler(now, config, brain_id, cluster_secrets, channels, robots, isolation, environment),
+        ledger_link(brain_id, channels, robots, isolation, environment),
         horizon(config.control.horizon),
         next_report_time(now),
         next_sweep_time(now),
@@ -37,12 +37,12 @@ class BrainCore::Implementation {
     for (const SiteConfig& site : config.sites) {
       site_ids.insert(site.id);
     }
-    robots.set_site_ids(std::move(site_ids));
+    channels.set_site_ids(std::move(site_ids));
     ledger_link.update_config(config);
   }
 
   [[nodiscard]] BrainTime get_next_deadline() const {
-    return std::min({scheduler.get_next_deadline(), robots.get_next_deadline(),
+    return std::min({scheduler.get_next_deadline(), channels.get_next_deadline(),
                      ledger_link.get_next_deadline(), next_report_time});
   }
 
@@ -68,17 +68,19 @@ class BrainCore::Implementation {
   }
 
   void dispatch_message(BrainTime now, BrainTime arrival_time, const Endpoint& source,
-                        RobotEntry& robot, proto::UplinkMessage& uplink) {
+                        const RobotChannel& sender, proto::UplinkMessage& uplink) {
+    RobotEntry& robot = robots.ensure_robot(sender.get_key());
     if (uplink.has_chunk_request()) {
       scheduler.get_intake().handle_request(now, arrival_time, source, robot,
                                             *uplink.mutable_chunk_request());
     } else if (uplink.has_probe()) {
       scheduler.get_reply_sender().reply_to_probe(now, arrival_time, source, robot, uplink.probe());
     } else if (uplink.has_boot_request() || uplink.has_sync_request()) {
-      ledger_link.forward_call(now, robot.identity, source, uplink);
+      ledger_link.forward_call(now, sender.identity, source, uplink);
     }
   }
 
+  ChannelTable channels;
   RobotTable robots;
   PacketLimit packet_limit;
   FaultIsolation isolation;
@@ -107,15 +109,15 @@ void BrainCore::handle_datagram(BrainTime now, BrainTime arrival_time, const End
     return;
   }
   proto::UplinkMessage& message = core.message;
-  RobotEntry* robot = core.robots.receive_packet(now, source, packet, message, /*filter=*/nullptr,
-                                                 now - arrival_time);
-  if (robot == nullptr) {
+  const RobotChannel* sender = core.channels.receive_packet(now, source, packet, message,
+                                                            /*filter=*/nullptr, now - arrival_time);
+  if (sender == nullptr) {
     return;
   }
   if (message.has_chunk_request()) {
     core.packet_limit.count_small_request();
   }
-  core.dispatch_message(now, arrival_time, source, *robot, message);
+  core.dispatch_message(now, arrival_time, source, *sender, message);
 }
 
 void BrainCore::handle_bulk_output(BrainTime now, std::size_t receiver_index,
@@ -125,26 +127,30 @@ void BrainCore::handle_bulk_output(BrainTime now, std::size_t receiver_index,
   if (receiver.take_load_update()) {
     core.packet_limit.set_bulk_load(receiver_index, receiver.get_load());
     core.update_packet_limit(now);
-    receiver.copy_revocations(core.robots);
+    receiver.copy_revocations(core.channels);
   }
   for (BulkMessage& bulk : receiver.get_messages()) {
-    RobotEntry* robot = core.robots.accept_sender(now, bulk.identity);
-    if (robot != nullptr && !core.is_stale(now, bulk.arrival_time)) {
-      robot->channel.record_peer_version(bulk.source, bulk.version);
+    RobotChannel* sender = core.channels.accept_sender(now, bulk.identity);
+    if (sender != nullptr && !core.is_stale(now, bulk.arrival_time)) {
+      RobotEntry& robot = core.robots.ensure_robot(sender->get_key());
+      sender->channel.record_peer_version(bulk.source, bulk.version);
       if (bulk.is_dropped) {
         core.scheduler.get_intake().refuse_dropped_request(now, bulk.arrival_time, bulk.source,
-                                                           *robot, bulk.message.chunk_request());
+                                                           robot, bulk.message.chunk_request());
       } else {
-        core.dispatch_message(now, bulk.arrival_time, bulk.source, *robot, bulk.message);
+        core.dispatch_message(now, bulk.arrival_time, bulk.source, *sender, bulk.message);
       }
-      receiver.set_shed(robot->service.key, robot->service.state == ServiceState::kShed);
+      receiver.set_shed(robot.service.key, robot.service.state == ServiceState::kShed);
     }
   }
   receiver.get_messages().clear();
 }
 
 void BrainCore::prefetch_sender(std::string_view packet) const {
-  implementation_->robots.prefetch_sender(packet);
+  const RobotIdentity identity = parse_packet_identity(packet).value_or(RobotIdentity{});
+  const RobotKey key = make_robot_key(identity.site_id, identity.robot_id);
+  implementation_->channels.prefetch_channel(key);
+  implementation_->robots.prefetch_robot(key);
 }
 
 void BrainCore::handle_worker_ready(BrainTime now, std::size_t worker_index,
@@ -182,7 +188,7 @@ void BrainCore::handle_timeout(BrainTime now) {
   Implementation& core = *implementation_;
   core.detect_pause(now);
   core.scheduler.handle_timeout(now);
-  core.robots.handle_timeout(now);
+  core.channels.handle_timeout(now);
   core.ledger_link.handle_timeout(now);
   if (now >= core.next_report_time) {
     core.next_report_time = now + kLoadReportInterval;
@@ -195,7 +201,8 @@ void BrainCore::handle_timeout(BrainTime now) {
   }
   if (now >= core.next_sweep_time) {
     core.next_sweep_time = now + kSweepInterval;
-    core.robots.erase_idle_robots(now);
+    core.channels.erase_idle_channels(
+        now, [&](RobotKey key) { return core.robots.try_erase_robot(key); });
     core.isolation.erase_old_records(now);
   }
 }
@@ -218,7 +225,7 @@ void BrainCore::set_draining(BrainTime now, bool is_draining) {
 
 void BrainCore::restore_revocation(SiteId site_id, RobotId robot_id,
                                    std::uint32_t min_key_generation) {
-  implementation_->robots.add_revocation(make_robot_key(site_id, robot_id), min_key_generation);
+  implementation_->channels.add_revocation(make_robot_key(site_id, robot_id), min_key_generation);
 }
 
 void BrainCore::set_driver_limits(const DriverLimits& limits) {

@@ -4,9 +4,9 @@
 #include <cstdint>
 #include <limits>
 #include <optional>
+#include <utility>
 
 #include "brain/plan_chain.h"
-#include "protocol/channel.h"
 
 namespace fleetbrain {
 
@@ -132,12 +132,8 @@ struct RobotService {
 // Whether the policy accepts the layout of a robot's observations.
 enum class InputCheck : std::uint8_t { kUnchecked, kPending, kPassed, kRefused };
 
-// What a brain keeps about a robot. All of it can be rebuilt from the next request.
+// What the scheduler keeps about a robot. All of it can be rebuilt from the next request.
 struct RobotEntry {
-  RobotIdentity identity;
-  Channel channel;
-  BrainTime last_packet_time;
-
   PlanSequence last_sequence;
   std::uint64_t scene_version = 0;
   Epoch verified_epoch;          // The newest grant whose MAC was checked.

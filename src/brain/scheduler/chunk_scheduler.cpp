@@ -8,9 +8,11 @@ constexpr Duration kMaxPlanInterval = 100ms;
 }  // namespace
 
 ChunkScheduler::ChunkScheduler(BrainTime now, const ClusterConfig& config, BrainId brain_id,
-                               const ClusterSecrets& cluster_secrets, RobotTable& robots,
-                               FaultIsolation& isolation, BrainEnvironment& environment)
+                               const ClusterSecrets& cluster_secrets, ChannelTable& channels,
+                               RobotTable& robots, FaultIsolation& isolation,
+                               BrainEnvironment& environment)
     : state_{.brain_id = brain_id,
+             .channels = channels,
              .robots = robots,
              .isolation = isolation,
              .admission = Admission(config.control),
@@ -115,8 +117,8 @@ BrainStatus ChunkScheduler::get_status(BrainTime now) const {
       status.active_robot_count > state_.workers.get_worker_count() *
                                       state_.workers.get_cost_model().get_largest_measured_size();
   status.load = status.capacity_hz > 0 ? status.demand_hz / status.capacity_hz : 0;
-  status.counters.rejected_packet_count = state_.robots.get_rejected_packet_count();
-  status.version_mismatches = state_.robots.get_version_mismatches();
+  status.counters.rejected_packet_count = state_.channels.get_rejected_packet_count();
+  status.version_mismatches = state_.channels.get_version_mismatches();
   return status;
 }
 

@@ -91,7 +91,7 @@ void ReplySender::reply_to_probe(BrainTime now, BrainTime arrival_time, const En
       transmit_chunk(now, request_context, chunk->trajectory, chunk->stamp);
     }
   }
-  state_.robots.send_message(now, key, source, message, kShortReplyLifetime);
+  state_.channels.send_message(now, key, source, message, kShortReplyLifetime);
 }
 
 void ReplySender::send_invitations(BrainTime now) {
@@ -105,7 +105,7 @@ void ReplySender::send_invitations(BrainTime now) {
         static_cast<std::uint32_t>(robot.last_sequence.value));
     const RobotTiming& timing = robot.service.timing;
     for (std::uint32_t index = 0; index <= timing.extra_reply_count; ++index) {
-      state_.robots.send_message(now, key, timing.source, message, kShortReplyLifetime);
+      state_.channels.send_message(now, key, timing.source, message, kShortReplyLifetime);
     }
   }
 }
@@ -195,9 +195,9 @@ void ReplySender::transmit_chunk(BrainTime now, const RequestContext& request_co
   encode_trajectory(trajectory, *chunk.mutable_trajectory());
   fill_schedule(now, request_context, *chunk.mutable_schedule());
   for (std::uint32_t index = 0; index <= request_context.extra_reply_count; ++index) {
-    state_.robots.send_message(now, request_context.robot_key, request_context.source,
-                               chunk_message_,
-                               request_context.origin_time + stamp.start_delay - now);
+    state_.channels.send_message(now, request_context.robot_key, request_context.source,
+                                 chunk_message_,
+                                 request_context.origin_time + stamp.start_delay - now);
   }
 }
 
@@ -234,8 +234,8 @@ void ReplySender::send_go_local(BrainTime now, const RequestContext& request_con
   if (is_input_fault(reason) && !state_.is_draining) {
     go_local.mutable_schedule()->clear_handover();
   }
-  state_.robots.send_message(now, request_context.robot_key, request_context.source, message,
-                             kShortReplyLifetime);
+  state_.channels.send_message(now, request_context.robot_key, request_context.source, message,
+                               kShortReplyLifetime);
 }
 
 Duration ReplySender::compute_hold_time_p99() const {

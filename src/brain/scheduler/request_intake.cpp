@@ -88,8 +88,8 @@ bool RequestIntake::verify_grant(RobotEntry& robot, const proto::ChunkRequest& r
   }
   const bool is_known =
       epoch == robot.verified_epoch && boot_count == get_boot_count(robot.last_sequence);
-  if (!is_known &&
-      !grant_authority_.verify_grant(robot.identity.site_id, robot.identity.robot_id, grant)) {
+  if (!is_known && !grant_authority_.verify_grant(robot.service.site_id,
+                                                  get_robot_id(robot.service.key), grant)) {
     return false;
   }
   robot.verified_epoch = epoch;
@@ -184,8 +184,8 @@ void RequestIntake::admit_request(BrainTime now, const RequestContext& request_c
     return;
   }
   queued.context = request_context;
-  queued.input.site_id = robot.identity.site_id;
-  queued.input.robot_id = robot.identity.robot_id;
+  queued.input.site_id = robot.service.site_id;
+  queued.input.robot_id = get_robot_id(robot.service.key);
   if (std::exchange(robot.scene_version, request.scene_version()) != request.scene_version() &&
       robot.service.state == ServiceState::kServed) {
     state_.admission.record_scene_change();

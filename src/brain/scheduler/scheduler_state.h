@@ -1,16 +1,18 @@
 #pragma once
 
 #include "brain/brain_status.h"
+#include "brain/robot_table.h"
 #include "brain/scheduler/fault_isolation.h"
 #include "brain/scheduler/input_pool.h"
 #include "brain/scheduler/request_planner.h"
-#include "brain/transport/robot_table.h"
+#include "brain/transport/channel_table.h"
 
 namespace fleetbrain {
 
 // The state that the parts of a ChunkScheduler share.
 struct SchedulerState {
   BrainId brain_id;
+  ChannelTable& channels;
   RobotTable& robots;
   FaultIsolation& isolation;
   PolicyConfig policy;

@@ -20,15 +20,15 @@ PacketOutcome BulkReceiver::receive_packet(BrainTime arrival_time, const Endpoin
   PacketOutcome outcome = PacketOutcome::kSkipped;
   has_dropped_request_ = false;
   if (!is_skippable(packet)) {
-    const std::uint64_t rejected_count = robots_.get_rejected_packet_count();
-    if (robots_.receive_packet(arrival_time, source, packet, current_message_, this) != nullptr ||
+    const std::uint64_t rejected_count = channels_.get_rejected_packet_count();
+    if (channels_.receive_packet(arrival_time, source, packet, current_message_, this) != nullptr ||
         has_dropped_request_) {
       messages_.push_back({arrival_time, source, current_identity_,
                            negotiate_packet_version(packet), std::move(current_message_),
                            has_dropped_request_});
     }
-    outcome = robots_.get_rejected_packet_count() == rejected_count ? PacketOutcome::kOpened
-                                                                    : PacketOutcome::kRejected;
+    outcome = channels_.get_rejected_packet_count() == rejected_count ? PacketOutcome::kOpened
+                                                                      : PacketOutcome::kRejected;
   }
   // The first fragment of a dropped request is overhead, not throughput.
   admission_.record_packet(arrival_time, packet.size(),
@@ -80,14 +80,14 @@ bool BulkReceiver::admit_fragment(Duration now, const Fragment& fragment) {
 }
 
 void BulkReceiver::handle_timeout(BrainTime now) {
-  robots_.handle_timeout(now);
+  channels_.handle_timeout(now);
   if (now >= admission_.get_window_end_time()) {
     admission_.finish_window(now);
     has_new_load_ = true;
   }
   if (now >= next_sweep_time_) {
     next_sweep_time_ = now + kSenderLifetime;
-    robots_.erase_idle_robots(now);
+    channels_.erase_idle_channels(now, [](RobotKey /*key*/) { return true; });
     erase_if(senders_, [&](const auto& entry) {
       return now - entry.second.last_decision_time > kSenderLifetime;
     });
@@ -95,7 +95,7 @@ void BulkReceiver::handle_timeout(BrainTime now) {
 }
 
 BrainTime BulkReceiver::get_next_deadline() const {
-  return std::min(robots_.get_next_deadline(), admission_.get_window_end_time());
+  return std::min(channels_.get_next_deadline(), admission_.get_window_end_time());
 }
 
 }  // namespace fleetbrain

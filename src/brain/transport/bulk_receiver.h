@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "brain/transport/bulk_admission.h"
-#include "brain/transport/robot_table.h"
+#include "brain/transport/channel_table.h"
 
 namespace fleetbrain {
 
@@ -33,7 +33,7 @@ class BulkReceiver final : private FragmentFilter {
   // `sink` gets the resend requests, and must outlive the receiver.
   BulkReceiver(const ClusterSecrets& cluster_secrets, const SecretKey& random_seed,
                DatagramSink& sink)
-      : cluster_secrets_(cluster_secrets), robots_(cluster_secrets, random_seed, sink) {}
+      : cluster_secrets_(cluster_secrets), channels_(cluster_secrets, random_seed, sink) {}
 
   // Requires is_bulk_packet(packet).
   PacketOutcome receive_packet(BrainTime arrival_time, const Endpoint& source,
@@ -41,7 +41,7 @@ class BulkReceiver final : private FragmentFilter {
   void record_busy_time(Duration duration) { admission_.record_busy_time(duration); }
   void handle_timeout(BrainTime now);
   [[nodiscard]] BrainTime get_next_deadline() const;
-  [[nodiscard]] bool has_partial_message() const { return robots_.has_transfer(); }
+  [[nodiscard]] bool has_partial_message() const { return channels_.has_transfer(); }
 
   // While it is true, call BrainCore::handle_bulk_output, which uses the functions below.
   [[nodiscard]] bool has_output() const { return !messages_.empty() || has_new_load_; }
@@ -49,7 +49,7 @@ class BulkReceiver final : private FragmentFilter {
   // Returns whether the load has been measured again since the last call.
   bool take_load_update() { return std::exchange(has_new_load_, false); }
   [[nodiscard]] const BulkLoad& get_load() const { return admission_.get_load(); }
-  void copy_revocations(const RobotTable& robots) { robots_.copy_revocations(robots); }
+  void copy_revocations(const ChannelTable& channels) { channels_.copy_revocations(channels); }
   // Whether the scheduler refuses the robot's requests.
   void set_shed(RobotKey key, bool is_shed) { senders_[key].is_shed = is_shed; }
 
@@ -72,7 +72,7 @@ class BulkReceiver final : private FragmentFilter {
   bool is_skippable(std::string_view packet);
 
   ClusterSecrets cluster_secrets_;
-  RobotTable robots_;
+  ChannelTable channels_;
   BulkAdmission admission_;
   boost::unordered_flat_map<RobotKey, Sender> senders_;
   // Of the packet in receive_packet.

@@ -183,7 +183,7 @@ void LedgerLink::send_load_reports(BrainTime now, const BrainStatus& status,
     report.set_revocation_version(site.revocation_version);
     for (const RobotService* robot : robots) {
       if (robot->layout.is_excluded && robot->site_id == site_id) {
-        report.add_excluded_robot_ids(robots_.find_robot(robot->key)->identity.robot_id.value);
+        report.add_excluded_robot_ids(get_robot_id(robot->key).value);
       }
     }
     isolation_.report_quarantines(now, site_id, report);
@@ -217,9 +217,9 @@ void LedgerLink::handle_response(BrainTime now, std::uint64_t request_id,
   const RobotKey key = make_robot_key(pending.site_id, pending.robot_id.value_or(RobotId{}));
   if (pending.allows_deferred_reply &&
       !is_urgent_reply(message.sync_reply(), pending.has_attempt)) {
-    robots_.defer_message(now, key, pending.source, std::move(message));
+    channels_.defer_message(now, key, pending.source, std::move(message));
   } else {
-    robots_.send_message(now, key, pending.source, message, kRequestTimeout / 4);
+    channels_.send_message(now, key, pending.source, message, kRequestTimeout / 4);
   }
 }
 
@@ -230,9 +230,9 @@ void LedgerLink::relay_prompt(BrainTime now, const proto::RobotPrompt& prompt) {
   }
   proto::DownlinkMessage message;
   *message.mutable_sync_prompt() = prompt.prompt();
-  robots_.send_message(now, make_robot_key(site->first, RobotId{prompt.robot_id()}),
-                       site->second.call_sources.at(prompt.robot_id()), message,
-                       kRequestTimeout / 4);
+  channels_.send_message(now, make_robot_key(site->first, RobotId{prompt.robot_id()}),
+                         site->second.call_sources.at(prompt.robot_id()), message,
+                         kRequestTimeout / 4);
 }
 
 void LedgerLink::handle_report_reply(BrainTime now, std::uint64_t request_id, SiteId site_id,
@@ -256,7 +256,7 @@ void LedgerLink::handle_report_reply(BrainTime now, std::uint64_t request_id, Si
   // Version 0 is the empty list, which replaces a restored one.
   if (reply.revocation_version() != site.revocation_version || site.revocation_version == 0) {
     site.revocation_version = reply.revocation_version();
-    robots_.set_revocations(site_id, reply);
+    channels_.set_revocations(site_id, reply);
   }
 }
 

@@ -4,9 +4,10 @@
 
 #include "brain/brain_environment.h"
 #include "brain/brain_status.h"
+#include "brain/robot_table.h"
 #include "brain/scheduler/fault_isolation.h"
 #include "brain/transport/call_window.h"
-#include "brain/transport/robot_table.h"
+#include "brain/transport/channel_table.h"
 #include "config/cluster_config.h"
 
 namespace fleetbrain {
@@ -14,9 +15,13 @@ namespace fleetbrain {
 // A brain's traffic with the site ledgers: its robots' calls, and its own load reports.
 class LedgerLink {
  public:
-  LedgerLink(BrainId brain_id, RobotTable& robots, FaultIsolation& isolation,
-             BrainEnvironment& environment)
-      : brain_id_(brain_id), robots_(robots), isolation_(isolation), environment_(environment) {}
+  LedgerLink(BrainId brain_id, ChannelTable& channels, RobotTable& robots,
+             FaultIsolation& isolation, BrainEnvironment& environment)
+      : brain_id_(brain_id),
+        channels_(channels),
+        robots_(robots),
+        isolation_(isolation),
+        environment_(environment) {}
 
   void update_config(const ClusterConfig& config);
   // Takes the boot or sync request out of `message`. A periodic sync waits for the next other
@@ -76,6 +81,7 @@ class LedgerLink {
   BrainId brain_id_;
   std::uint64_t joint_fingerprint_ = 0;
   double nominal_rate_hz_ = 0;
+  ChannelTable& channels_;
   RobotTable& robots_;
   FaultIsolation& isolation_;
   BrainEnvironment& environment_;

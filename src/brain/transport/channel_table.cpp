@@ -1,4 +1,4 @@
-#include "brain/transport/robot_table.h"
+#include "brain/transport/channel_table.h"
 
 #include "protocol/sync_delays.h"
 #include "support/common/prefetch.h"
@@ -10,7 +10,7 @@ constexpr Duration kEntryLifetime = 60s;
 
 }  // namespace
 
-bool RobotTable::is_obsolete(const RobotIdentity& identity, const RobotEntry* robot) const {
+bool ChannelTable::is_obsolete(const RobotIdentity& identity, const RobotChannel* robot) const {
   if ((site_ids_ && !site_ids_->contains(identity.site_id)) ||
       (robot != nullptr && identity.key_generation < robot->identity.key_generation)) {
     return true;
@@ -19,27 +19,25 @@ bool RobotTable::is_obsolete(const RobotIdentity& identity, const RobotEntry* ro
   return entry != min_key_generations_.end() && get_ledger_key_generation(identity) < entry->second;
 }
 
-Channel RobotTable::create_channel(const RobotIdentity& identity) {
+Channel ChannelTable::create_channel(const RobotIdentity& identity) {
   return {ChannelRole::kBrain, identity,
           derive_robot_key(cluster_secrets_.select_secret(identity), identity), random_, sink_};
 }
 
-RobotEntry* RobotTable::store_channel(const RobotIdentity& identity, RobotEntry* robot,
-                                      Channel channel) {
+RobotChannel* ChannelTable::store_channel(const RobotIdentity& identity, RobotChannel* robot,
+                                          Channel channel) {
   if (robot != nullptr) {
     robot->identity = identity;
     robot->channel = std::move(channel);
     return robot;
   }
   const RobotKey key = make_robot_key(identity.site_id, identity.robot_id);
-  auto entry = std::make_unique<RobotEntry>(RobotEntry{identity, std::move(channel)});
-  robot = robots_.emplace(key, std::move(entry)).first->second.get();
-  robot->service = {.key = key, .site_id = identity.site_id};
-  return robot;
+  auto entry = std::make_unique<RobotChannel>(RobotChannel{identity, std::move(channel)});
+  return channels_.emplace(key, std::move(entry)).first->second.get();
 }
 
-RobotEntry* RobotTable::accept_sender(BrainTime now, const RobotIdentity& identity) {
-  RobotEntry* robot = find_robot(make_robot_key(identity.site_id, identity.robot_id));
+RobotChannel* ChannelTable::accept_sender(BrainTime now, const RobotIdentity& identity) {
+  RobotChannel* robot = find_channel(make_robot_key(identity.site_id, identity.robot_id));
   if (is_obsolete(identity, robot)) {
     ++rejected_packet_count_;
     return nullptr;
@@ -51,12 +49,12 @@ RobotEntry* RobotTable::accept_sender(BrainTime now, const RobotIdentity& identi
   return robot;
 }
 
-RobotEntry* RobotTable::receive_packet(BrainTime now, const Endpoint& source,
-                                       std::string_view packet, proto::UplinkMessage& message,
-                                       FragmentFilter* filter, Duration packet_age) {
+RobotChannel* ChannelTable::receive_packet(BrainTime now, const Endpoint& source,
+                                           std::string_view packet, proto::UplinkMessage& message,
+                                           FragmentFilter* filter, Duration packet_age) {
   const std::optional<RobotIdentity> identity = parse_packet_identity(packet);
   const RobotKey key = identity ? make_robot_key(identity->site_id, identity->robot_id) : 0;
-  RobotEntry* robot = find_robot(key);
+  RobotChannel* robot = find_channel(key);
   if (!identity || is_obsolete(*identity, robot)) {
     ++rejected_packet_count_;
     if (const auto version = find_unsupported_version(packet)) {
@@ -90,40 +88,35 @@ RobotEntry* RobotTable::receive_packet(BrainTime now, const Endpoint& source,
   return robot;
 }
 
-void RobotTable::prefetch_sender(std::string_view packet) const {
-  const RobotIdentity identity = parse_packet_identity(packet).value_or(RobotIdentity{});
-  const auto entry = robots_.find(make_robot_key(identity.site_id, identity.robot_id));
-  if (entry == robots_.end()) {
-    return;
+void ChannelTable::prefetch_channel(RobotKey key) const {
+  if (const auto entry = channels_.find(key); entry != channels_.end()) {
+    prefetch_object(*entry->second);
+    entry->second->channel.prefetch_state();
   }
-  const RobotEntry& robot = *entry->second;
-  prefetch_object(robot);
-  robot.channel.prefetch_state();
-  robot.plan.prefetch_buffers();
 }
 
-void RobotTable::send_message(BrainTime now, RobotKey key, const Endpoint& destination,
-                              const proto::DownlinkMessage& message, Duration lifetime) {
-  if (RobotEntry* robot = find_robot(key)) {
+void ChannelTable::send_message(BrainTime now, RobotKey key, const Endpoint& destination,
+                                const proto::DownlinkMessage& message, Duration lifetime) {
+  if (RobotChannel* robot = find_channel(key)) {
     robot->channel.send_message(now.time_since_epoch(), destination, message, lifetime);
     track_transfer(key, *robot);
     send_deferred_message(now, key);
   }
 }
 
-void RobotTable::defer_message(BrainTime now, RobotKey key, const Endpoint& destination,
-                               proto::DownlinkMessage message) {
+void ChannelTable::defer_message(BrainTime now, RobotKey key, const Endpoint& destination,
+                                 proto::DownlinkMessage message) {
   send_deferred_message(now, key);
   deferred_messages_[key] = {now + kMaxSyncDeferral, destination, std::move(message)};
   deferral_deadlines_.emplace_back(now + kMaxSyncDeferral, key);
 }
 
-void RobotTable::send_deferred_message(BrainTime now, RobotKey key) {
+void ChannelTable::send_deferred_message(BrainTime now, RobotKey key) {
   const auto entry = deferred_messages_.find(key);
   if (entry == deferred_messages_.end()) {
     return;
   }
-  if (RobotEntry* robot = find_robot(key)) {
+  if (RobotChannel* robot = find_channel(key)) {
     robot->channel.send_message(now.time_since_epoch(), entry->second.destination,
                                 entry->second.message);
     track_transfer(key, *robot);
@@ -131,23 +124,23 @@ void RobotTable::send_deferred_message(BrainTime now, RobotKey key) {
   deferred_messages_.erase(entry);
 }
 
-void RobotTable::track_transfer(RobotKey key, const RobotEntry& robot) {
+void ChannelTable::track_transfer(RobotKey key, const RobotChannel& robot) {
   if (robot.channel.get_next_deadline() != Duration::max()) {
     transferring_robots_.insert(key);
   }
 }
 
-RobotEntry* RobotTable::find_robot(RobotKey key) {
-  const auto entry = robots_.find(key);
-  return entry != robots_.end() ? entry->second.get() : nullptr;
+RobotChannel* ChannelTable::find_channel(RobotKey key) {
+  const auto entry = channels_.find(key);
+  return entry != channels_.end() ? entry->second.get() : nullptr;
 }
 
-void RobotTable::add_revocation(RobotKey key, std::uint32_t min_key_generation) {
+void ChannelTable::add_revocation(RobotKey key, std::uint32_t min_key_generation) {
   std::uint32_t& generation = min_key_generations_[key];
   generation = std::max(generation, min_key_generation);
 }
 
-void RobotTable::set_revocations(SiteId site_id, const proto::LoadReportReply& reply) {
+void ChannelTable::set_revocations(SiteId site_id, const proto::LoadReportReply& reply) {
   min_key_generations_.erase(
       min_key_generations_.lower_bound(make_robot_key(site_id, RobotId{0})),
       min_key_generations_.upper_bound(make_robot_key(site_id, RobotId{UINT32_MAX})));
@@ -157,16 +150,15 @@ void RobotTable::set_revocations(SiteId site_id, const proto::LoadReportReply& r
   }
 }
 
-void RobotTable::erase_idle_robots(BrainTime now) {
-  erase_if(robots_, [&](const auto& entry) {
-    const RobotEntry& robot = *entry.second;
-    return robot.service.state == ServiceState::kAbsent &&
-           now - robot.last_packet_time > kEntryLifetime &&
-           !transferring_robots_.contains(entry.first);
+void ChannelTable::erase_idle_channels(BrainTime now,
+                                       const std::function<bool(RobotKey)>& try_release) {
+  erase_if(channels_, [&](const auto& entry) {
+    return now - entry.second->last_packet_time > kEntryLifetime &&
+           !transferring_robots_.contains(entry.first) && try_release(entry.first);
   });
 }
 
-void RobotTable::handle_timeout(BrainTime now) {
+void ChannelTable::handle_timeout(BrainTime now) {
   for (; !deferral_deadlines_.empty(); deferral_deadlines_.pop_front()) {
     const auto [deadline, key] = deferral_deadlines_.front();
     const auto entry = deferred_messages_.find(key);
@@ -178,7 +170,7 @@ void RobotTable::handle_timeout(BrainTime now) {
     }
   }
   std::erase_if(transferring_robots_, [&](RobotKey key) {
-    Channel& channel = robots_.at(key)->channel;
+    Channel& channel = channels_.at(key)->channel;
     if (channel.get_next_deadline() <= now.time_since_epoch()) {
       channel.handle_timeout(now.time_since_epoch());
     }
@@ -186,12 +178,12 @@ void RobotTable::handle_timeout(BrainTime now) {
   });
 }
 
-BrainTime RobotTable::get_next_deadline() const {
+BrainTime ChannelTable::get_next_deadline() const {
   Duration deadline = deferral_deadlines_.empty()
                           ? Duration::max()
                           : deferral_deadlines_.front().first.time_since_epoch();
   for (const RobotKey key : transferring_robots_) {
-    deadline = std::min(deadline, robots_.at(key)->channel.get_next_deadline());
+    deadline = std::min(deadline, channels_.at(key)->channel.get_next_deadline());
   }
   return BrainTime{deadline};
 }

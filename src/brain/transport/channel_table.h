@@ -2,34 +2,47 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
 #include <set>
 
 #include "brain/brain_status.h"
-#include "brain/robot_entry.h"
+#include "brain/request_context.h"
 #include "proto/load.pb.h"
 #include "proto/robot_packet.pb.h"
+#include "protocol/channel.h"
 #include "protocol/cluster_secrets.h"
 
 namespace fleetbrain {
 
+// The transport state of one robot. It does not depend on the robot's RobotEntry.
+struct RobotChannel {
+  RobotIdentity identity;
+  Channel channel;
+  BrainTime last_packet_time;
+
+  [[nodiscard]] RobotKey get_key() const {
+    return make_robot_key(identity.site_id, identity.robot_id);
+  }
+};
+
 // The robots that have sent an authentic packet recently, and the sealed traffic with them.
-class RobotTable {
+class ChannelTable {
  public:
-  RobotTable(const ClusterSecrets& cluster_secrets, const SecretKey& random_seed,
-             DatagramSink& sink)
+  ChannelTable(const ClusterSecrets& cluster_secrets, const SecretKey& random_seed,
+               DatagramSink& sink)
       : cluster_secrets_(cluster_secrets), random_(random_seed), sink_(sink) {}
 
   // Returns the sender if the packet completes `message`, and nullptr otherwise. A packet that is
   // not authentic allocates no entry and gets no reply.
-  RobotEntry* receive_packet(BrainTime now, const Endpoint& source, std::string_view packet,
-                             proto::UplinkMessage& message, FragmentFilter* filter = nullptr,
-                             Duration packet_age = {});
+  RobotChannel* receive_packet(BrainTime now, const Endpoint& source, std::string_view packet,
+                               proto::UplinkMessage& message, FragmentFilter* filter = nullptr,
+                               Duration packet_age = {});
   // For a message that another table has authenticated. Returns nullptr if its key is obsolete.
-  RobotEntry* accept_sender(BrainTime now, const RobotIdentity& identity);
-  void prefetch_sender(std::string_view packet) const;
+  RobotChannel* accept_sender(BrainTime now, const RobotIdentity& identity);
+  void prefetch_channel(RobotKey key) const;
   // Does nothing if the robot's entry is gone.
   void send_message(BrainTime now, RobotKey key, const Endpoint& destination,
                     const proto::DownlinkMessage& message, Duration lifetime);
@@ -37,18 +50,16 @@ class RobotTable {
   void defer_message(BrainTime now, RobotKey key, const Endpoint& destination,
                      proto::DownlinkMessage message);
 
-  // Returns nullptr if there is no entry.
-  RobotEntry* find_robot(RobotKey key);
   // Replaces the site's list of revoked keys.
   void set_revocations(SiteId site_id, const proto::LoadReportReply& reply);
   void add_revocation(RobotKey key, std::uint32_t min_key_generation);
-  void copy_revocations(const RobotTable& other) {
+  void copy_revocations(const ChannelTable& other) {
     min_key_generations_ = other.min_key_generations_;
   }
   // From now on, the packets of any other site's robots are rejected.
   void set_site_ids(std::set<SiteId> site_ids) { site_ids_ = std::move(site_ids); }
-  // Erases the entries of robots that have been absent for a long time.
-  void erase_idle_robots(BrainTime now);
+  // Erases each channel that has had no packet for a long time, if `try_release` returns true.
+  void erase_idle_channels(BrainTime now, const std::function<bool(RobotKey)>& try_release);
 
   // Drives the transfer of fragmented and deferred messages.
   void handle_timeout(BrainTime now);
@@ -66,17 +77,19 @@ class RobotTable {
     proto::DownlinkMessage message;
   };
 
+  // Returns nullptr if there is no entry.
+  RobotChannel* find_channel(RobotKey key);
   // In these, `robot` is the entry for `identity`, or nullptr.
-  [[nodiscard]] bool is_obsolete(const RobotIdentity& identity, const RobotEntry* robot) const;
-  RobotEntry* store_channel(const RobotIdentity& identity, RobotEntry* robot, Channel channel);
+  [[nodiscard]] bool is_obsolete(const RobotIdentity& identity, const RobotChannel* robot) const;
+  RobotChannel* store_channel(const RobotIdentity& identity, RobotChannel* robot, Channel channel);
   Channel create_channel(const RobotIdentity& identity);
   void send_deferred_message(BrainTime now, RobotKey key);
-  void track_transfer(RobotKey key, const RobotEntry& robot);
+  void track_transfer(RobotKey key, const RobotChannel& robot);
 
   ClusterSecrets cluster_secrets_;
   SecureRandom random_;
   DatagramSink& sink_;
-  boost::unordered_flat_map<RobotKey, std::unique_ptr<RobotEntry>> robots_;
+  boost::unordered_flat_map<RobotKey, std::unique_ptr<RobotChannel>> channels_;
   std::set<RobotKey> transferring_robots_;  // Their channels have a deadline.
   boost::unordered_flat_map<RobotKey, DeferredMessage> deferred_messages_;
   // Oldest first. An entry may belong to a message that has been sent.

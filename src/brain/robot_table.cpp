@@ -1,0 +1,37 @@
+#include "brain/robot_table.h"
+
+#include "support/common/prefetch.h"
+
+namespace fleetbrain {
+
+RobotEntry& RobotTable::ensure_robot(RobotKey key) {
+  std::unique_ptr<RobotEntry>& robot = robots_[key];
+  if (robot == nullptr) {
+    robot = std::make_unique<RobotEntry>();
+    robot->service = {.key = key, .site_id = get_site_id(key)};
+  }
+  return *robot;
+}
+
+RobotEntry* RobotTable::find_robot(RobotKey key) {
+  const auto entry = robots_.find(key);
+  return entry != robots_.end() ? entry->second.get() : nullptr;
+}
+
+bool RobotTable::try_erase_robot(RobotKey key) {
+  if (const RobotEntry* robot = find_robot(key);
+      robot != nullptr && robot->service.state != ServiceState::kAbsent) {
+    return false;
+  }
+  robots_.erase(key);
+  return true;
+}
+
+void RobotTable::prefetch_robot(RobotKey key) const {
+  if (const auto entry = robots_.find(key); entry != robots_.end()) {
+    prefetch_object(*entry->second);
+    entry->second->plan.prefetch_buffers();
+  }
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <memory>
+
+#include "brain/robot_entry.h"
+
+namespace fleetbrain {
+
+// The scheduling state of the robots that have a RobotChannel.
+class RobotTable {
+ public:
+  // Creates the entry if there is none. It stays at its address until try_erase_robot.
+  RobotEntry& ensure_robot(RobotKey key);
+  // Returns nullptr if there is no entry.
+  RobotEntry* find_robot(RobotKey key);
+  // Returns false, and keeps the entry, if the robot is served or shed.
+  bool try_erase_robot(RobotKey key);
+  void prefetch_robot(RobotKey key) const;
+
+ private:
+  boost::unordered_flat_map<RobotKey, std::unique_ptr<RobotEntry>> robots_;
+};
+
+}  // namespace fleetbrain
