@@ -76,6 +76,7 @@ class ShardChecker {
     check_recovery(robot, availability_, totals);
     check_input_isolation(robot, availability_, totals);
     measure_ticks(robot, totals);
+    measure_failovers(robot, totals);
     measure_exchanges(robot, totals);
   }
 

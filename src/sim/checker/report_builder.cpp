@@ -71,6 +71,8 @@ void set_tick_metrics(const Counters& sum, const Totals& totals, ReportMetrics& 
   metrics.cold_start_ms = to_milliseconds(totals.cold_start);
   metrics.scene_hold_p50_ms = totals.scene_hold.get_quantile_ms(0.5);
   metrics.scene_hold_p99_ms = totals.scene_hold.get_quantile_ms(0.99);
+  metrics.failover_p50_ms = totals.failover.get_quantile_ms(0.5);
+  metrics.failover_p99_ms = totals.failover.get_quantile_ms(0.99);
   metrics.p4_suspended_fraction =
       get_ratio(totals.fleet.p4_suspended_samples, totals.fleet.p4_samples);
 }

@@ -19,6 +19,9 @@ void check_input_isolation(const RobotHistory& robot, const Availability& availa
 // Classifies each tick, and measures plan age and the chunks that ran.
 void measure_ticks(const RobotHistory& robot, Totals& totals);
 
+// Measures the time from each fault that takes the robot's owner to a tick under another.
+void measure_failovers(const RobotHistory& robot, Totals& totals);
+
 // Measures latency, late and fenced chunks, and traffic.
 void measure_exchanges(const RobotHistory& robot, Totals& totals);
 

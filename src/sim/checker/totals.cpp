@@ -62,6 +62,7 @@ void Totals::merge_from(const Totals& other) {
   pick_save_time += other.pick_save_time;
   task_wait += other.task_wait;
   scene_hold += other.scene_hold;
+  failover += other.failover;
   observation_bytes += other.observation_bytes;
   add_members(active, other.active);
   for (std::size_t index = 0; index < bystanders.size(); ++index) {

@@ -125,6 +125,7 @@ class Totals {
   Histogram pick_save_time;
   Histogram task_wait;
   Histogram scene_hold;
+  Histogram failover;
   Histogram observation_bytes;
   ActiveTotals active;
   std::vector<BystanderLatency> bystanders;  // Parallel to RunContext::faults.

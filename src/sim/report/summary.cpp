@@ -29,8 +29,11 @@ std::string format_figures(const ReportMetrics& metrics) {
   }
   text += fmt::format("  latency    p50 {:.1f} ms, p99 {:.1f} ms; plan age p99 {:.1f} ms\n",
                       metrics.latency_p50_ms, metrics.latency_p99_ms, metrics.plan_age_p99_ms);
-  text += fmt::format("  failover   {:.3f} owner changes per robot; longest recovery {:.0f} ms\n",
-                      metrics.owner_changes_per_robot, metrics.recovery_max_ms);
+  text += fmt::format(
+      "  failover   p50 {:.0f} ms, p99 {:.0f} ms; {:.3f} owner changes per robot; longest recovery "
+      "{:.0f} ms\n",
+      metrics.failover_p50_ms, metrics.failover_p99_ms, metrics.owner_changes_per_robot,
+      metrics.recovery_max_ms);
   text += fmt::format("  tasks      {} accepted, {} refused, {} lost; {:.2f}% completed\n",
                       metrics.tasks_accepted, metrics.tasks_refused, metrics.tasks_lost,
                       metrics.task_completion_fraction * 100);

@@ -31,9 +31,12 @@ struct RecoveryMetrics {
   double scene_hold_p50_ms = 0;
   double scene_hold_p99_ms = 0;
   double p4_suspended_fraction = 0;
+  double failover_p50_ms = 0;
+  double failover_p99_ms = 0;
 };
 BOOST_DESCRIBE_STRUCT(RecoveryMetrics, (),
-                      (scene_hold_p50_ms, scene_hold_p99_ms, p4_suspended_fraction))
+                      (scene_hold_p50_ms, scene_hold_p99_ms, p4_suspended_fraction, failover_p50_ms,
+                       failover_p99_ms))
 
 // The keys on what the ticks ran, beyond cloud control or fallback.
 struct PlanMetrics {

@@ -56,6 +56,8 @@ struct WifiSettings {
   std::uint32_t spatial_streams = 1;
   bool use_rts = false;
   double slow_station_fraction = 0;
+  double policer_mbit_s = 0;  // Of each robot's uplink, in either model; 0 for none.
+  std::uint32_t policer_burst_bytes = 15'000;
 
   [[nodiscard]] bool has_limited_airtime() const {
     return model == WifiModel::kContention || access_point_mbit_s > 0;

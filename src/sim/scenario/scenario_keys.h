@@ -89,6 +89,8 @@ void visit_keys(Keys& keys, WifiSettings& wifi) {
   keys.visit_number("spatial_streams", wifi.spatial_streams, 1, 8);
   keys.visit_boolean("use_rts", wifi.use_rts);
   keys.visit_number("slow_station_fraction", wifi.slow_station_fraction, 0, 1);
+  keys.visit_number("policer_mbit_s", wifi.policer_mbit_s, 0, 1e6);
+  keys.visit_number("policer_burst_bytes", wifi.policer_burst_bytes, 1, 1e9);
 }
 
 template <typename Keys>

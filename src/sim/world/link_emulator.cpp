@@ -47,6 +47,11 @@ bool LinkEmulator::transmit_packet(Duration now, std::size_t link_index, LinkDir
       partitions_.blocks_robot_packet(brain, direction)) {
     return false;
   }
+  if (direction == LinkDirection::kUplink && wifi.policer_mbit_s > 0 &&
+      !link.policer.admit_packet(now, byte_count + kHeaderBytes, wifi.policer_mbit_s,
+                                 wifi.policer_burst_bytes)) {
+    return false;
+  }
   if (wifi.model == WifiModel::kContention) {
     access_point.cell->advance_time(now);
     access_point.cell->enqueue_packet(

@@ -9,6 +9,7 @@
 #include "sim/history/history.h"
 #include "sim/scenario/scenario.h"
 #include "sim/world/partition_set.h"
+#include "sim/world/token_bucket.h"
 #include "sim/world/wifi_cell.h"
 #include "support/common/prefetch.h"
 #include "support/common/random.h"
@@ -87,6 +88,7 @@ class LinkEmulator {
     Duration next_gap_start;
     std::uint32_t robot;
     std::uint32_t station_index;  // In the access point's cell.
+    TokenBucket policer{};
   };
 
   AccessPoint& get_access_point(std::uint32_t site, std::uint32_t index);

@@ -38,6 +38,24 @@ class LinkEmulatorTest : public WorldFixture {
   LinkEmulator links{scenario, *writer};
 };
 
+TEST_F(LinkEmulatorTest, PolicerDropsTheExcessOfEachRobotsUplink) {
+  scenario.wifi.policer_mbit_s = 1.024;  // One IP packet of 128 bytes per millisecond.
+  scenario.wifi.policer_burst_bytes = 1300;
+  add_links();
+  const auto count_delivered = [&](Duration now, std::size_t link, LinkDirection direction) {
+    int count = 0;
+    for (int index = 0; index < 100; ++index) {
+      count += is_delivered(now, link, direction) ? 1 : 0;
+    }
+    return count;
+  };
+  EXPECT_EQ(count_delivered(0ms, 0, kUplink), 10);
+  EXPECT_EQ(count_delivered(0ms, 0, kDownlink), 100);
+  EXPECT_EQ(count_delivered(0ms, 1, kUplink), 10);
+  EXPECT_EQ(count_delivered(3ms, 0, kUplink), 3);
+  EXPECT_EQ(count_delivered(1s, 0, kUplink), 10);
+}
+
 TEST_F(LinkEmulatorTest, DelayLossAndDuplicationMatchTheSettings) {
   scenario.wifi.jitter = 4ms;
   scenario.wifi.loss = 0.1;
