@@ -16,6 +16,7 @@ struct TaskTransaction {
   [[nodiscard]] bool is_version_1() const { return command.format_version() < kLedgerVersion2; }
   [[nodiscard]] bool has_version_3() const { return command.format_version() >= kLedgerVersion3; }
   [[nodiscard]] bool has_version_4() const { return command.format_version() >= kLedgerVersion4; }
+  [[nodiscard]] bool has_version_5() const { return command.format_version() >= kLedgerVersion5; }
 
   // Stores `task` in `state`, clears the fields that `state` does not use, and logs the event.
   void change_state(proto::Task task, proto::TaskState state) const;

@@ -111,7 +111,7 @@ TEST_F(UpgradeTest, DowngradedReplicaStopsAloneAndItsBrainStillForwards) {
   restart_brain(1, kLedgerVersion1);
   EXPECT_EQ(cluster.get_status(1).role, ReplicaRole::kStopped);
   EXPECT_THAT(cluster.get_status(1).detail,
-              HasSubstr("ledger_version=4, and this build supports up to 1"));
+              HasSubstr("ledger_version=5, and this build supports up to 1"));
   submit_tasks(cluster, 1, "new-", 3);
 
   restart_brain(1, kMaxLedgerVersion);
