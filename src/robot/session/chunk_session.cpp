@@ -26,7 +26,7 @@ ChunkSession::ChunkSession(const SessionContext& context)
       cycle_(from_seconds(1 / context.options.rate_hz), context.options.horizon),
       publisher_(context.options, context.shared),
       encoder_(context, publisher_),
-      timing_(context.options.horizon, cycle_, publisher_, get_link()),
+      timing_(context.options.horizon, cycle_, publisher_, context.message_sender.get_link()),
       active_period_(cycle_.get_period()) {}
 
 void ChunkSession::handle_timeout(RobotTime now) {
@@ -72,7 +72,7 @@ void ChunkSession::handle_timeout(RobotTime now) {
     cycle_.schedule_retry();
   }
   // A reply that has waited for a paused process is no sample, so the probes continue.
-  if (context_.leases.get_active_grant() && !get_path().has_sample()) {
+  if (context_.leases.get_active_grant() && !get_round_trips().has_sample()) {
     update_detector().suspect_owner(now);
   }
   if (can_send_request() && prepare_observation(now) &&
@@ -133,7 +133,7 @@ Result<> ChunkSession::send_request(RobotTime now) {
   ChunkHeader header{.sequence = PlanSequence{previous_sequence.value + 1},
                      .lease = grant.lease,
                      .observation_time = now,
-                     .start_time = now + get_path().get_likely_round_trip(),
+                     .start_time = now + get_round_trips().get_likely_round_trip(),
                      .expiry_time = now + options.horizon,
                      .scene_version = scene_version_,
                      .permitted_attempt = context_.attempts.get_permitted_attempt(),
@@ -181,8 +181,8 @@ void ChunkSession::encode_scheduling_fields(RobotTime now, proto::ChunkRequest& 
   request.set_extra_reply_count(
       std::max<int>(get_link().get_copy_count(is_loss_costly) - 1, needs_copy));
   const Duration round_trip =
-      std::max(get_path().get_likely_round_trip(),
-               get_path().get_min_round_trip() + get_link().get_queueing_allowance() / 2);
+      std::max(get_round_trips().get_likely_round_trip(),
+               get_round_trips().get_min_round_trip() + get_link().get_queueing_allowance() / 2);
   request.set_round_trip_ns(round_trip.count());
   request.set_extra_margin_us(
       static_cast<std::uint32_t>((timing_.get_margin() - round_trip) / 1us));
@@ -323,7 +323,8 @@ void ChunkSession::add_round_trip(RobotTime now, Duration round_trip) {
 void ChunkSession::handle_invitation(RobotTime now, const proto::Invitation& message) {
   if (Epoch{message.epoch()} == context_.leases.get_active_epoch()) {
     cycle_.accept_invitation(
-        RobotTime{Duration{message.observation_time_ns()}}, now - get_path().get_min_round_trip(),
+        RobotTime{Duration{message.observation_time_ns()}},
+        now - get_round_trips().get_min_round_trip(),
         message.has_request_counter() ? std::optional(message.request_counter()) : std::nullopt);
   }
 }
@@ -352,9 +353,9 @@ void ChunkSession::handle_probe_reply(RobotTime now, proto::ProbeReply message) 
   }
   // The owner lacks a request that the probe cannot have overtaken, so the retry need not wait.
   if (!is_request_fragmented_) {
-    cycle_.cancel_lost_requests(
-        send_time - (get_path().get_likely_round_trip() - get_path().get_min_round_trip()),
-        PlanSequence{message.pending_sequence()});
+    cycle_.cancel_lost_requests(send_time - (get_round_trips().get_likely_round_trip() -
+                                             get_round_trips().get_min_round_trip()),
+                                PlanSequence{message.pending_sequence()});
   }
   if (!cycle_.restart_timeout(PlanSequence{message.pending_sequence()},
                               now + timing_.choose_pending_timeout(now))) {

@@ -72,12 +72,12 @@ class ChunkSession {
   void schedule_retry(RobotTime now);
   // The first request waits for a probe to measure the link, because the start time depends on it.
   [[nodiscard]] bool can_send_request() const {
-    return context_.leases.get_active_grant() && get_path().has_sample();
+    return context_.leases.get_active_grant() && get_round_trips().has_sample();
   }
   [[nodiscard]] bool omits_observation() const {
     return is_held_ && activity_ == Activity::kIdle && !context_.attempts.has_attempt();
   }
-  [[nodiscard]] const PathEstimator& get_path() const { return timing_.get_path(); }
+  [[nodiscard]] const RoundTripWindow& get_round_trips() const { return timing_.get_round_trips(); }
   [[nodiscard]] const LinkController& get_link() const {
     return context_.message_sender.get_link();
   }

@@ -70,7 +70,7 @@ double compute_size_weight(const RobotOptions& options) {
 }  // namespace
 
 LinkController::LinkController(const RobotOptions& options, std::uint64_t random_seed)
-    : monitor_(/*max_jitter=*/options.horizon / 12),
+    : paths_(/*max_jitter=*/options.horizon / 12),
       demand_(options),
       horizon_(options.horizon),
       random_(random_seed),
@@ -93,12 +93,12 @@ void LinkController::record_uplink(RobotTime now, const Endpoint& destination,
     return;
   }
   probe_time_ = probe_time_.value_or(now);
-  if (std::exchange(silent_time_, now - *probe_time_ - monitor_.get_base_delay()) < kOutageTime &&
+  if (std::exchange(silent_time_, now - *probe_time_ - get_path().get_base_delay()) < kOutageTime &&
       silent_time_ >= kOutageTime) {
     surge_delay_ = is_busy() ? kSurgeDelay : kSurgeDelay / 3;
     stall_time_ = is_busy() ? std::optional(now) : std::nullopt;
     // Only large requests can collapse a cell, so without them a silence is no reason to shed.
-    const bool can_shed = has_limits_ && monitor_.is_request_large();
+    const bool can_shed = has_limits_ && get_path().is_request_large();
     change_level(can_shed ? kLevelStep
                           : std::clamp(demand_.get_min_rate_level() - level_, 0.0, kLevelStep));
   }
@@ -109,14 +109,15 @@ void LinkController::record_request(RobotTime now, const Endpoint& destination,
   activity_ = request.activity() == proto::ACTIVITY_IDLE ? Activity::kIdle : Activity::kActive;
   period_factor_ = random_.draw_uniform(1 - kPeriodJitter, 1);
   epoch_ = request.grant().epoch();
-  monitor_.record_request(now, destination, request);
+  paths_.select_path(destination);
+  paths_.get_active_path().record_request(now, request);
   // A full queue drops a fragment of almost every large request, and its delay no longer grows.
-  if (monitor_.get_consecutive_loss_count() > 1 && monitor_.is_request_large()) {
+  if (get_path().get_consecutive_loss_count() > 1 && get_path().is_request_large()) {
     change_level(kLevelStep);
     recovery_progress_ = kStoppedRecovery;
     has_collapsed_ = true;
   }
-  if (monitor_.get_consecutive_loss_count() > 0) {
+  if (get_path().get_consecutive_loss_count() > 0) {
     window_level_ = level_;
   }
 }
@@ -130,8 +131,8 @@ void LinkController::record_downlink(RobotTime now, const Endpoint& source,
     if (reply.epoch() != epoch_) {
       return;
     }
-    if (const auto delay =
-            monitor_.record_reply(now, reply.sequence(), reply.schedule(), message.has_chunk())) {
+    if (const auto delay = paths_.get_active_path().record_reply(
+            now, reply.sequence(), reply.schedule(), message.has_chunk())) {
       const bool is_first_reply = !std::exchange(has_limits_, true);
       demand_.update_limits(reply.schedule(), is_first_reply ? 0 : level_);
       level_ = is_first_reply ? std::min(level_, demand_.get_min_rate_level()) : level_;
@@ -142,7 +143,8 @@ void LinkController::record_downlink(RobotTime now, const Endpoint& source,
     record_reply(message.chunk());
   } else if (message.has_go_local()) {
     record_reply(message.go_local());
-  } else if (const auto delay = monitor_.record_probe_reply(now, source, message.probe_reply())) {
+  } else if (const auto delay =
+                 paths_.get_active_path().record_probe_reply(now, source, message.probe_reply())) {
     // A probe's round trip includes any pause of the brain, so it does not move the level.
     record_delay(now, detect_longer_path(now) ? 0ns : *delay);
   }
@@ -150,7 +152,7 @@ void LinkController::record_downlink(RobotTime now, const Endpoint& source,
 
 // A queue drains while its senders are stalled, so a round trip that stays the same is the path's.
 bool LinkController::detect_longer_path(RobotTime now) {
-  const Duration round_trip = monitor_.get_round_trip();
+  const Duration round_trip = get_path().get_round_trip();
   if (!has_limits_ || !is_stalled(now) || round_trip >= horizon_ / 2) {
     steady_probe_.reset();
     return false;
@@ -162,7 +164,7 @@ bool LinkController::detect_longer_path(RobotTime now) {
   if (now - steady_probe_->time < kOutageTime) {
     return false;
   }
-  monitor_.set_base_delay(std::min(round_trip, steady_probe_->round_trip));
+  paths_.get_active_path().set_base_delay(std::min(round_trip, steady_probe_->round_trip));
   return true;
 }
 
@@ -182,7 +184,7 @@ void LinkController::handle_sample(RobotTime now, Duration queueing_delay) {
   const Duration elapsed = std::min(now - sample_time_.value_or(now), max_elapsed);
   const double weight = divide_durations(elapsed, elapsed + kSmoothingTime);
   const Duration delay = std::min(queueing_delay, horizon_ / 2);
-  const Duration jitter = monitor_.get_jitter();
+  const Duration jitter = get_path().get_jitter();
   sample_time_ = now;
   record_delay(now, delay);
   mean_delay_ += scale_duration(delay - mean_delay_, weight);
@@ -212,7 +214,7 @@ void LinkController::handle_sample(RobotTime now, Duration queueing_delay) {
   // any loss is the path's, as after a change of route.
   window_level_ = std::min(window_level_, level_);
   if (now > window_time_ + kWindowDuration || level_ > window_level_ + 1) {
-    monitor_.start_window();
+    paths_.get_active_path().start_window();
     window_time_ = now;
     window_level_ = level_;
   }
@@ -223,9 +225,10 @@ double LinkController::update_recovery(Duration elapsed, Duration target) {
   const double speed =
       std::max(recovery_progress_, 0.0) * (is_large ? kLargeRequestRecoverySpeed : kRecoverySpeed);
   // A recovery stops at a clear sign of a queue, and starts again after a time without a faint one.
-  const Duration clear_delay =
-      std::max(std::min(mean_delay_, 2 * standing_delay_), mean_delay_ - 2 * monitor_.get_jitter());
-  if (monitor_.has_jitter() && (speed > 0 ? clear_delay > target : mean_delay_ > target * 2 / 3)) {
+  const Duration clear_delay = std::max(std::min(mean_delay_, 2 * standing_delay_),
+                                        mean_delay_ - 2 * get_path().get_jitter());
+  if (get_path().has_jitter() &&
+      (speed > 0 ? clear_delay > target : mean_delay_ > target * 2 / 3)) {
     recovery_progress_ = kStoppedRecovery;
     return 0;
   }
@@ -245,13 +248,14 @@ double LinkController::get_level() const {
 Duration LinkController::compute_target_delay() const {
   const double fraction = std::clamp(level_ / demand_.get_min_rate_level(), 0.0, 1.0);
   const bool is_large = demand_.get_nominal_bytes() > kLargeRequestBytes;
-  return scale_duration(std::max(is_large ? kTargetDelay : 2 * kTargetDelay, monitor_.get_jitter()),
-                        1 + kTargetGrowth * fraction * fraction);
+  return scale_duration(
+      std::max(is_large ? kTargetDelay : 2 * kTargetDelay, get_path().get_jitter()),
+      1 + kTargetGrowth * fraction * fraction);
 }
 
 // One sample counts at once as far as jitter cannot explain it.
 Duration LinkController::predict_delay() const {
-  const Duration noise = 8 * std::max(kTargetDelay, monitor_.get_jitter());
+  const Duration noise = 8 * std::max(kTargetDelay, get_path().get_jitter());
   return std::max({mean_delay_ + surge_delay_, newest_delay_ - noise, 0ns});
 }
 
@@ -285,18 +289,19 @@ Duration LinkController::get_min_period(Activity activity) const {
 // A robot that is alone on a slow link finds no queue until its requests overlap.
 double LinkController::get_max_bytes() const {
   return kMaxTransferFraction * to_seconds(demand_.get_nominal_period()) *
-         monitor_.get_bytes_per_second();
+         get_path().get_bytes_per_second();
 }
 
 bool LinkController::is_stalled(RobotTime now) const {
-  const bool is_large = has_limits_ ? monitor_.is_request_large()
+  const bool is_large = has_limits_ ? get_path().is_request_large()
                                     : get_observation_budget(activity_) > kLargeRequestBytes;
   return is_large && stall_time_ && now < *stall_time_ + kMemoryTime;
 }
 
 RobotTime LinkController::get_earliest_request_time(Activity activity) const {
   RobotTime time = start_time_.value_or(RobotTime{});
-  if (probe_time_ && is_busy() && monitor_.is_request_fragmented() && monitor_.is_reply_awaited()) {
+  if (probe_time_ && is_busy() && get_path().is_request_fragmented() &&
+      get_path().is_reply_awaited()) {
     time = std::max(time, *probe_time_ + 2 * kMaxProbeInterval);
   }
   // Behind a queue, retries must not raise the rate, and a long queue gets time to drain.
@@ -305,7 +310,7 @@ RobotTime LinkController::get_earliest_request_time(Activity activity) const {
     const Duration min_gap =
         std::max(get_min_period(is_shed ? activity : Activity::kActive) * 3 / 4,
                  std::min(standing_delay_, kMaxProbeInterval));
-    time = std::max(time, monitor_.get_request_time() + min_gap);
+    time = std::max(time, get_path().get_request_time() + min_gap);
   }
   return time;
 }
@@ -325,8 +330,8 @@ Duration LinkController::get_min_start_delay(Activity activity) const {
 Duration LinkController::get_min_probe_interval() const {
   Duration interval = silent_time_ >= kOutageTime ? (is_busy() ? silent_time_ : kOutageTime) : 0ns;
   // Frequent small requests show the end of an outage by themselves.
-  if (monitor_.is_request_fragmented() ||
-      (!is_busy() && monitor_.get_request_interval() > kOutageTime / 2)) {
+  if (get_path().is_request_fragmented() ||
+      (!is_busy() && get_path().get_request_interval() > kOutageTime / 2)) {
     interval = std::min(interval, demand_.get_period(level_, activity_));
   }
   // On a busy link, unanswered probes are more likely to be queued than lost.
@@ -337,7 +342,7 @@ Duration LinkController::get_min_probe_interval() const {
   interval = std::max({interval, surge_delay_, 2 * std::min(newest_delay_, predict_delay())});
   // No chunk is of use after such a round trip, whether or not it has become the base delay.
   const Duration excess_round_trip =
-      std::min(2 * monitor_.get_round_trip() - horizon_, kMaxProbeInterval * 3 / 2);
+      std::min(2 * get_path().get_round_trip() - horizon_, kMaxProbeInterval * 3 / 2);
   return std::max(std::min(interval, kMaxProbeInterval), excess_round_trip);
 }
 
@@ -345,27 +350,27 @@ Duration LinkController::get_pacing_time(std::size_t message_bytes) const {
   const Duration max_time =
       std::min(demand_.get_period(level_, Activity::kActive), get_max_link_delay());
   // A request that exceeds the queue never arrives, so its transfer time stays unknown.
-  if (monitor_.get_consecutive_loss_count() > 2) {
+  if (get_path().get_consecutive_loss_count() > 2) {
     return max_time;
   }
-  const double seconds = static_cast<double>(message_bytes) / monitor_.get_bytes_per_second();
+  const double seconds = static_cast<double>(message_bytes) / get_path().get_bytes_per_second();
   return std::clamp(from_seconds(seconds) - kMaxBurstTime, 0ns, max_time);
 }
 
 bool LinkController::is_lossy() const {
-  return monitor_.has_all_samples() && monitor_.get_loss_rate() > kAcceptedLossRate;
+  return get_path().has_all_samples() && get_path().get_loss_rate() > kAcceptedLossRate;
 }
 
 // Behind a queue, copies of small messages would multiply the traffic that fills it.
 int LinkController::get_copy_count(bool is_loss_costly) const {
-  if (is_congested() && !monitor_.is_request_fragmented()) {
+  if (is_congested() && !get_path().is_request_fragmented()) {
     return 1;
   }
-  const double loss_rate = monitor_.get_loss_rate();
+  const double loss_rate = get_path().get_loss_rate();
   // The first of two copies also has half the jitter.
   const bool is_copy_useful =
       has_spare_airtime() && surge_delay_ < kTargetDelay &&
-      (monitor_.get_jitter() > horizon_ / 64 || (is_loss_costly && loss_rate > kRecentLossRate));
+      (get_path().get_jitter() > horizon_ / 64 || (is_loss_costly && loss_rate > kRecentLossRate));
   return 1 + (is_copy_useful || loss_rate > kAcceptedLossRate ? 1 : 0) +
          (loss_rate > 3 * kAcceptedLossRate ? 1 : 0);
 }
@@ -373,7 +378,7 @@ int LinkController::get_copy_count(bool is_loss_costly) const {
 // A group repairs one loss, so it should expect a third of one.
 std::uint8_t LinkController::get_parity_group_size() const {
   const double max_size = ChannelOptions{}.parity_group_size;
-  const double loss_rate = has_spare_airtime() ? monitor_.get_loss_rate() : 0;
+  const double loss_rate = has_spare_airtime() ? get_path().get_loss_rate() : 0;
   return static_cast<std::uint8_t>(std::ceil(1 / std::max(3 * loss_rate, 1 / max_size)));
 }
 

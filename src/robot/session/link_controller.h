@@ -2,7 +2,7 @@
 
 #include "protocol/recovery_limit.h"
 #include "robot/session/link_demand.h"
-#include "robot/session/link_monitor.h"
+#include "robot/session/path_table.h"
 #include "support/common/random.h"
 
 namespace fleetbrain {
@@ -18,6 +18,9 @@ class LinkController {
   void record_downlink(RobotTime now, const Endpoint& source,
                        const proto::DownlinkMessage& message);
 
+  PathTable& get_paths() { return paths_; }
+  [[nodiscard]] const PathState& get_path() const { return paths_.get_active_path(); }
+
   // 0 for no limit. That of a shed robot exceeds the horizon.
   [[nodiscard]] Duration get_min_period(Activity activity) const;
   // In bytes of tensor data; 0 for no budget.
@@ -25,7 +28,7 @@ class LinkController {
     return demand_.get_observation_budget(get_level(), activity, get_max_bytes());
   }
   // The round trip without a queue; 0 while it is unknown.
-  [[nodiscard]] Duration get_base_delay() const { return monitor_.get_base_delay(); }
+  [[nodiscard]] Duration get_base_delay() const { return get_path().get_base_delay(); }
   [[nodiscard]] Duration get_boot_delay() const { return boot_delay_; }
   // It applies to retries and other extra requests too.
   [[nodiscard]] RobotTime get_earliest_request_time(Activity activity) const;
@@ -47,7 +50,7 @@ class LinkController {
   // retry would come too late.
   [[nodiscard]] int get_copy_count(bool is_loss_costly) const;
   // Of the newest request.
-  [[nodiscard]] bool is_request_fragmented() const { return monitor_.is_request_fragmented(); }
+  [[nodiscard]] bool is_request_fragmented() const { return get_path().is_request_fragmented(); }
   [[nodiscard]] std::uint8_t get_parity_group_size() const;
   // The time over which the fragments of a message are spread; 0 for no limit.
   [[nodiscard]] Duration get_pacing_time(std::size_t message_bytes) const;
@@ -79,7 +82,7 @@ class LinkController {
     return std::min(horizon_ / 4, kMaxRecoveryStep);
   }
 
-  LinkMonitor monitor_;
+  PathTable paths_;
   LinkDemand demand_;
   Duration horizon_;
   Random random_;

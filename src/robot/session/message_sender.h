@@ -37,6 +37,7 @@ class MessageSender final : private DatagramSink {
   // Of the newest message. Another message at that time shares its channel access.
   [[nodiscard]] RobotTime get_send_time() const { return send_time_; }
   [[nodiscard]] const LinkController& get_link() const { return link_; }
+  LinkController& get_link() { return link_; }
   // bytes_per_s covers the time between calls that are at least a second apart.
   // Without `has_demand` no request updates the congestion level, so the report omits it.
   void fill_link_report(RobotTime now, bool has_demand, proto::LinkReport& report);

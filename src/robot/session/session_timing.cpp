@@ -11,7 +11,7 @@ constexpr double kSlowOwnerFraction = 0.4;
 }  // namespace
 
 SessionTiming::SessionTiming(Duration horizon, const RequestCycle& cycle,
-                             const ChunkPublisher& publisher, const LinkController& link)
+                             const ChunkPublisher& publisher, LinkController& link)
     : cycle_(cycle),
       publisher_(publisher),
       link_(link),
@@ -31,7 +31,7 @@ bool SessionTiming::record_probe_reply(RobotTime now, RobotTime send_time) {
     return false;
   }
   probe_time_ = send_time;
-  return !path_.has_sample() || now >= publisher_.get_coverage_end() ||
+  return !get_round_trips().has_sample() || now >= publisher_.get_coverage_end() ||
          (can_discount_old_samples() &&
           (now + kMaxRecoveryStep < publisher_.get_gap_end() || has_delay_ended(now - send_time)));
 }
@@ -39,7 +39,7 @@ bool SessionTiming::record_probe_reply(RobotTime now, RobotTime send_time) {
 // A round trip beyond the horizon measures an outage, or a pause of the brain.
 void SessionTiming::add_round_trip(RobotTime now, Duration round_trip) {
   if (round_trip <= horizon_) {
-    path_.add_sample(
+    link_.get_paths().get_active_path().get_round_trips().add_sample(
         now, std::max(round_trip, 0ns),
         can_discount_old_samples() && (is_in_fallback(now) || has_delay_ended(round_trip)));
   }
@@ -47,10 +47,10 @@ void SessionTiming::add_round_trip(RobotTime now, Duration round_trip) {
 
 Duration SessionTiming::get_margin() const {
   // Copies halve the mean jitter, but not the tail of a packet whose copy is lost.
-  const Duration loss_allowance = link_.is_lossy() ? path_.get_jitter() : 0ns;
+  const Duration loss_allowance = link_.is_lossy() ? get_round_trips().get_jitter() : 0ns;
   // A queue can be newer than the round trips that the estimator knows.
   return std::max(get_round_trip() + loss_allowance,
-                  path_.get_min_round_trip() + link_.get_queueing_allowance());
+                  get_round_trips().get_min_round_trip() + link_.get_queueing_allowance());
 }
 
 RobotTime SessionTiming::get_failover_deadline() const {
@@ -65,7 +65,7 @@ bool SessionTiming::is_coverage_critical() const {
 // matters to an idle robot only if its coverage ends. The copies of all idle robots double a link's
 // traffic, and on a route of about a period the queue makes chunks late before link control reacts.
 bool SessionTiming::is_loss_costly(Activity activity, Duration active_period) const {
-  if (activity == Activity::kIdle && path_.get_min_round_trip() > active_period / 2) {
+  if (activity == Activity::kIdle && get_round_trips().get_min_round_trip() > active_period / 2) {
     return cycle_.get_periodic_time() + 2 * get_turnaround() > publisher_.get_coverage_end();
   }
   return is_coverage_critical() || get_turnaround() > active_period * 5 / 4;
@@ -102,16 +102,16 @@ bool SessionTiming::is_stall_critical(RobotTime now, const proto::ProbeReply& re
 }
 
 FailoverDetector::Timing SessionTiming::get_detector_timing() const {
-  return {
-      .min_round_trip = path_.get_min_round_trip(),
-      .round_trip = path_.has_sample() ? get_round_trip() : hold_time_ / 2,
-      .hold_time = hold_time_,
-      .min_round_interval = link_.get_min_probe_interval(),
-      .has_spare_airtime = link_.has_spare_airtime(),
-      .failover_deadline = get_failover_deadline(),
-      .coverage_end = publisher_.get_coverage_end(),
-      .is_coverage_critical = is_coverage_critical(),
-      .max_hold_time = scale_duration(horizon_, kSlowOwnerFraction) - path_.get_min_round_trip()};
+  return {.min_round_trip = get_round_trips().get_min_round_trip(),
+          .round_trip = get_round_trips().has_sample() ? get_round_trip() : hold_time_ / 2,
+          .hold_time = hold_time_,
+          .min_round_interval = link_.get_min_probe_interval(),
+          .has_spare_airtime = link_.has_spare_airtime(),
+          .failover_deadline = get_failover_deadline(),
+          .coverage_end = publisher_.get_coverage_end(),
+          .is_coverage_critical = is_coverage_critical(),
+          .max_hold_time = scale_duration(horizon_, kSlowOwnerFraction) -
+                           get_round_trips().get_min_round_trip()};
 }
 
 }  // namespace fleetbrain

@@ -3,17 +3,16 @@
 #include "robot/session/chunk_publisher.h"
 #include "robot/session/failover_detector.h"
 #include "robot/session/link_controller.h"
-#include "robot/session/path_estimator.h"
 #include "robot/session/request_cycle.h"
 
 namespace fleetbrain {
 
-// Measures the round trip and the owner's hold time. From those and the coverage, it derives every
-// timeout after which a ChunkSession probes, retries or fails over.
+// From the round trips of the owner's path, the owner's hold time and the coverage, it derives
+// every timeout after which a ChunkSession probes, retries or fails over.
 class SessionTiming {
  public:
   SessionTiming(Duration horizon, const RequestCycle& cycle, const ChunkPublisher& publisher,
-                const LinkController& link);
+                LinkController& link);
 
   void record_request() { latest_request_time_ = RobotTime::max(); }
   // The owner has replied. `hold_time` is the one that it announces, or 0.
@@ -26,12 +25,14 @@ class SessionTiming {
   bool record_probe_reply(RobotTime now, RobotTime send_time);
   void add_round_trip(RobotTime now, Duration round_trip);
 
-  [[nodiscard]] const PathEstimator& get_path() const { return path_; }
+  [[nodiscard]] const RoundTripWindow& get_round_trips() const {
+    return link_.get_path().get_round_trips();
+  }
   [[nodiscard]] Duration get_hold_time() const { return hold_time_; }
   // High quantiles; 0 if unknown.
-  [[nodiscard]] Duration get_round_trip() const { return path_.get_safe_round_trip(); }
+  [[nodiscard]] Duration get_round_trip() const { return get_round_trips().get_safe_round_trip(); }
   [[nodiscard]] Duration get_turnaround() const {
-    return hold_time_ + path_.get_likely_round_trip();
+    return hold_time_ + get_round_trips().get_likely_round_trip();
   }
   // The part of a start delay that is reserved for the link.
   [[nodiscard]] Duration get_margin() const;
@@ -65,7 +66,7 @@ class SessionTiming {
  private:
   // The round trip without a queue.
   [[nodiscard]] Duration get_route_delay() const {
-    return std::min(path_.get_min_round_trip(), link_.get_base_delay());
+    return std::min(get_round_trips().get_min_round_trip(), link_.get_base_delay());
   }
   [[nodiscard]] bool is_in_fallback(RobotTime now) const {
     return now >= publisher_.get_coverage_end() || now < publisher_.get_gap_end();
@@ -76,13 +77,12 @@ class SessionTiming {
     return has_hold_time_ && !link_.is_request_fragmented();
   }
   [[nodiscard]] bool has_delay_ended(Duration round_trip) const {
-    return round_trip + 2 * kMaxRecoveryStep < path_.get_likely_round_trip();
+    return round_trip + 2 * kMaxRecoveryStep < get_round_trips().get_likely_round_trip();
   }
 
   const RequestCycle& cycle_;
   const ChunkPublisher& publisher_;
-  const LinkController& link_;
-  PathEstimator path_;
+  LinkController& link_;
   Duration horizon_;
   Duration hold_time_;
   RobotTime latest_request_time_ = RobotTime::max();

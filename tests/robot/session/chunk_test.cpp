@@ -123,7 +123,7 @@ TEST_F(ChunkTest, ChunkRunsOnlyIfItArrivesByItsStartTime) {
 }
 
 TEST_F(ChunkTest, SceneChangeVoidsRunningAndInFlightChunks) {
-  cluster.run_for(2s);  // Fills the window of PathEstimator.
+  cluster.run_for(2s);  // Fills the window of RoundTripWindow.
   start_time = cluster.get_time();
   ASSERT_TRUE(
       cluster.run_until([&] { return !cluster.find_messages(kRequestCase, start_time).empty(); }));

@@ -8,17 +8,19 @@
 #include "fleetbrain/time.h"
 #include "proto/robot_packet.pb.h"
 #include "robot/session/link_demand.h"
+#include "robot/session/round_trip_window.h"
 #include "support/common/endpoint.h"
 
 namespace fleetbrain {
 
-// Measures the path to the owner, by matching its replies to requests and probes.
-class LinkMonitor {
+// Measures the path to one brain, by matching its replies to requests and probes.
+class PathState {
  public:
-  explicit LinkMonitor(Duration max_jitter) : max_jitter_(max_jitter) {}
+  explicit PathState(Duration max_jitter) : max_jitter_(max_jitter) {}
 
-  void record_request(RobotTime now, const Endpoint& destination,
-                      const proto::ChunkRequest& message);
+  // Keeps the measurements, which mostly concern the hop that all paths share.
+  void change_brain(const Endpoint& brain);
+  void record_request(RobotTime now, const proto::ChunkRequest& message);
   // For the first copy of a reply, both return its queueing delay: the round trip less the hold
   // time, the transfer time, the base delay and the mean jitter. Jitter can make it negative.
   std::optional<Duration> record_reply(RobotTime now, std::uint64_t sequence,
@@ -29,6 +31,9 @@ class LinkMonitor {
   void start_window();
   void set_base_delay(Duration round_trip) { min_round_trips_.fill(round_trip); }
 
+  [[nodiscard]] const Endpoint& get_brain() const { return owner_; }
+  [[nodiscard]] const RoundTripWindow& get_round_trips() const { return round_trips_; }
+  RoundTripWindow& get_round_trips() { return round_trips_; }
   // 0 while it is unknown.
   [[nodiscard]] Duration get_base_delay() const {
     return std::min({min_round_trips_[0], min_round_trips_[1], round_trip_});
@@ -75,6 +80,7 @@ class LinkMonitor {
 
   Duration max_jitter_;
   Endpoint owner_;
+  RoundTripWindow round_trips_;
   std::array<Request, 4> requests_;     // Newest first.
   RobotTime probe_time_;                // Of the newest answered probe.
   std::uint64_t arrived_sequence_ = 0;  // The newest that the owner is known to have received.

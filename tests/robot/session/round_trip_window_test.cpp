@@ -1,4 +1,4 @@
-#include "robot/session/path_estimator.h"
+#include "robot/session/round_trip_window.h"
 
 #include <gtest/gtest.h>
 
@@ -9,7 +9,7 @@
 namespace fleetbrain {
 namespace {
 
-class PathEstimatorTest : public testing::Test {
+class RoundTripWindowTest : public testing::Test {
  protected:
   void add_samples(int count, Duration round_trip, Duration period = 100ms) {
     for (int index = 0; index < count; ++index) {
@@ -17,11 +17,11 @@ class PathEstimatorTest : public testing::Test {
     }
   }
 
-  PathEstimator estimator;
+  RoundTripWindow estimator;
   RobotTime now{1h};
 };
 
-TEST_F(PathEstimatorTest, MeetsTheMissRatesOnSeveralDistributions) {
+TEST_F(RoundTripWindowTest, MeetsTheMissRatesOnSeveralDistributions) {
   Random random(1);
   const std::function<double()> distributions[] = {
       [&] { return random.draw_exponential(1); },
@@ -43,13 +43,13 @@ TEST_F(PathEstimatorTest, MeetsTheMissRatesOnSeveralDistributions) {
   }
 }
 
-TEST_F(PathEstimatorTest, AddsOnlyTheSchedulingSlackToAConstantRoundTrip) {
+TEST_F(RoundTripWindowTest, AddsOnlyTheSchedulingSlackToAConstantRoundTrip) {
   add_samples(32, 310ms);
   EXPECT_EQ(estimator.get_min_round_trip(), 310ms);
   EXPECT_EQ(estimator.get_safe_round_trip(), 313ms);
 }
 
-TEST_F(PathEstimatorTest, FollowsAnIncreaseAtOnceAndItsMinimumExpires) {
+TEST_F(RoundTripWindowTest, FollowsAnIncreaseAtOnceAndItsMinimumExpires) {
   add_samples(32, 10ms);
   add_samples(1, 200ms);
   EXPECT_GT(estimator.get_likely_round_trip(), 200ms);
@@ -57,7 +57,7 @@ TEST_F(PathEstimatorTest, FollowsAnIncreaseAtOnceAndItsMinimumExpires) {
   EXPECT_EQ(estimator.get_min_round_trip(), 200ms);
 }
 
-TEST_F(PathEstimatorTest, LargeRiseNeedsTwoSamples) {
+TEST_F(RoundTripWindowTest, LargeRiseNeedsTwoSamples) {
   add_samples(32, 10ms, 100ms);
   add_samples(1, 1300ms, 100ms);
   EXPECT_LT(estimator.get_safe_round_trip(), 400ms);
@@ -65,7 +65,7 @@ TEST_F(PathEstimatorTest, LargeRiseNeedsTwoSamples) {
   EXPECT_GT(estimator.get_likely_round_trip(), 1300ms);
 }
 
-TEST_F(PathEstimatorTest, ForgetsAStallAfterOneHorizonAtAnyRate) {
+TEST_F(RoundTripWindowTest, ForgetsAStallAfterOneHorizonAtAnyRate) {
   for (const Duration period : {50ms, 100ms, 700ms}) {
     add_samples(32, 310ms, period);
     EXPECT_GT(estimator.get_safe_round_trip(), 310ms);

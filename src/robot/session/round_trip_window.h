@@ -6,8 +6,8 @@
 
 namespace fleetbrain {
 
-// Estimates the link's part of a start delay from recent round trips. It outlives the owner.
-class PathEstimator {
+// Estimates the link's part of a start delay from recent round trips.
+class RoundTripWindow {
  public:
   // `is_in_fallback` means that an overestimate prolongs a fallback. Earlier samples then count as
   // at most kMaxRecoveryStep.

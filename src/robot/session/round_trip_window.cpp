@@ -1,4 +1,4 @@
-#include "robot/session/path_estimator.h"
+#include "robot/session/round_trip_window.h"
 
 #include <algorithm>
 #include <utility>
@@ -25,7 +25,7 @@ constexpr Duration kSchedulingSlack = 3ms;
 
 // The jitter is the mean difference between consecutive samples. Unlike a deviation from the mean,
 // it does not grow with a queue or with a change of the path.
-void PathEstimator::add_sample(RobotTime now, Duration round_trip, bool is_in_fallback) {
+void RoundTripWindow::add_sample(RobotTime now, Duration round_trip, bool is_in_fallback) {
   // One sample can measure a pause of the process, so a large rise needs a second one.
   const Duration previous = std::exchange(measured_round_trip_, round_trip);
   if (has_sample()) {

@@ -1,4 +1,4 @@
-#include "robot/session/link_monitor.h"
+#include "robot/session/path_state.h"
 
 #include <algorithm>
 #include <numeric>
@@ -27,14 +27,15 @@ void push_newest(auto& entries, const auto& entry) {
 
 }  // namespace
 
-void LinkMonitor::record_request(RobotTime now, const Endpoint& destination,
-                                 const proto::ChunkRequest& message) {
-  if (std::exchange(owner_, destination) != destination) {
-    is_owner_new_ |= requests_[0].sequence != 0;
-    transit_time_us_.reset();
-    requests_ = {};
-    consecutive_loss_count_ = 0;
-  }
+void PathState::change_brain(const Endpoint& brain) {
+  owner_ = brain;
+  is_owner_new_ |= requests_[0].sequence != 0;
+  transit_time_us_.reset();
+  requests_ = {};
+  consecutive_loss_count_ = 0;
+}
+
+void PathState::record_request(RobotTime now, const proto::ChunkRequest& message) {
   const bool is_retry = std::ranges::any_of(requests_, [&](const Request& request) {
     return request.is_missing && request.sequence > arrived_sequence_;
   });
@@ -44,7 +45,7 @@ void LinkMonitor::record_request(RobotTime now, const Endpoint& destination,
                       static_cast<std::uint8_t>(message.extra_reply_count() + 1)});
 }
 
-void LinkMonitor::update_loss_rate(const Request& request) {
+void PathState::update_loss_rate(const Request& request) {
   if (request.reply_count == 0 && !request.is_missing) {
     return;
   }
@@ -54,9 +55,9 @@ void LinkMonitor::update_loss_rate(const Request& request) {
                 std::max(sample_count_, kMeanSampleCount / 4);
 }
 
-std::optional<Duration> LinkMonitor::record_reply(RobotTime now, std::uint64_t sequence,
-                                                  const proto::RequestSchedule& schedule,
-                                                  bool is_chunk) {
+std::optional<Duration> PathState::record_reply(RobotTime now, std::uint64_t sequence,
+                                                const proto::RequestSchedule& schedule,
+                                                bool is_chunk) {
   const auto request = std::ranges::find(requests_, sequence, &Request::sequence);
   if (request == requests_.end() || request->reply_count == request->expected_reply_count ||
       ++request->reply_count > 1) {
@@ -93,8 +94,8 @@ std::optional<Duration> LinkMonitor::record_reply(RobotTime now, std::uint64_t s
          jitter_ / count_packets(request->byte_count);
 }
 
-std::optional<Duration> LinkMonitor::record_probe_reply(RobotTime now, const Endpoint& source,
-                                                        const proto::ProbeReply& reply) {
+std::optional<Duration> PathState::record_probe_reply(RobotTime now, const Endpoint& source,
+                                                      const proto::ProbeReply& reply) {
   const RobotTime send_time{Duration{reply.send_time_ns()}};
   if (!reply.has_send_time_ns() || send_time < probe_time_ || send_time > now) {
     return std::nullopt;
@@ -117,7 +118,7 @@ std::optional<Duration> LinkMonitor::record_probe_reply(RobotTime now, const End
   return std::max(round_trip_ - std::ranges::min(min_round_trips_) - 4 * jitter_, 0ns);
 }
 
-void LinkMonitor::record_arrival(std::uint64_t sequence) {
+void PathState::record_arrival(std::uint64_t sequence) {
   const auto request = std::ranges::find(requests_, sequence, &Request::sequence);
   if (sequence > arrived_sequence_ && request != requests_.end()) {
     request->is_missing = false;
@@ -127,7 +128,7 @@ void LinkMonitor::record_arrival(std::uint64_t sequence) {
 }
 
 // Contention delays replies long before requests, so the uplink shows the path's own jitter.
-void LinkMonitor::update_jitter(std::uint32_t transit_time_us) {
+void PathState::update_jitter(std::uint32_t transit_time_us) {
   if (const auto previous_us = std::exchange(transit_time_us_, transit_time_us)) {
     push_newest(changes_, 1us * static_cast<std::int32_t>(transit_time_us - *previous_us));
     const auto [low, high] = std::ranges::minmax(changes_);
@@ -148,7 +149,7 @@ void LinkMonitor::update_jitter(std::uint32_t transit_time_us) {
   }
 }
 
-Duration LinkMonitor::subtract_base_delay(Duration round_trip) {
+Duration PathState::subtract_base_delay(Duration round_trip) {
   round_trip_ = round_trip;
   // A new owner can be further away. Its first reply is assumed to have met the same queue.
   if (std::exchange(is_owner_new_, false)) {
@@ -161,12 +162,10 @@ Duration LinkMonitor::subtract_base_delay(Duration round_trip) {
   return excess_delay_;
 }
 
-bool LinkMonitor::is_request_fragmented() const {
-  return count_packets(requests_[0].byte_count) > 1;
-}
+bool PathState::is_request_fragmented() const { return count_packets(requests_[0].byte_count) > 1; }
 
-bool LinkMonitor::has_all_samples() const { return sample_count_ == kMeanSampleCount; }
+bool PathState::has_all_samples() const { return sample_count_ == kMeanSampleCount; }
 
-void LinkMonitor::start_window() { push_newest(min_round_trips_, 1h); }
+void PathState::start_window() { push_newest(min_round_trips_, 1h); }
 
 }  // namespace fleetbrain
