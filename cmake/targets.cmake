@@ -53,13 +53,43 @@ function(fleetbrain_use_mimalloc target)
   endif()
 endfunction()
 
+# Compiles the *_test.cpp files of `target` in batches, because headers and their templates take
+# most of the compile time. The batches include copies in which each file's anonymous namespace is
+# nested in a namespace of its own, so that two files may define the same name.
+function(fleetbrain_batch_test_sources target)
+  get_target_property(sources ${target} SOURCES)
+  set(test_sources ${sources})
+  list(FILTER test_sources INCLUDE REGEX "_test\\.cpp$")
+  list(REMOVE_ITEM sources ${test_sources})
+  # -Og halves the compile time of test bodies. The other files hold simulations, which need -O2.
+  target_compile_options(${target} PRIVATE -Og)
+  set_source_files_properties(${sources} PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON COMPILE_OPTIONS -O2)
+  foreach(source IN LISTS test_sources)
+    get_filename_component(path ${source} ABSOLUTE)
+    file(RELATIVE_PATH relative_path ${PROJECT_SOURCE_DIR} ${path})
+    string(MAKE_C_IDENTIFIER ${source} identifier)
+    set(copy ${CMAKE_CURRENT_BINARY_DIR}/${identifier}.cpp)
+    add_custom_command(OUTPUT ${copy} DEPENDS ${path} VERBATIM COMMENT "Copying ${relative_path}"
+      COMMAND sed -e "1i #line 1 \"${relative_path}\""
+                  -e "s|^namespace {$|namespace ${identifier} { namespace {|"
+                  -e "s|^}  // namespace$|}}|" ${path} > ${copy})
+    list(APPEND sources ${copy})
+    get_filename_component(directory ${path} DIRECTORY)
+    target_include_directories(${target} PRIVATE ${directory})
+  endforeach()
+  set_target_properties(${target} PROPERTIES SOURCES "${sources}" UNITY_BUILD ON
+                        UNITY_BUILD_BATCH_SIZE 12)
+endfunction()
+
 # Defines the GoogleTest program bin/<name>_test, linked to ARGN, with the CTest label <name>.
 function(fleetbrain_add_test name)
   fleetbrain_add_executable(${name}_test ${ARGN} GTest::gmock GTest::gtest_main)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_compile_definitions(${name}_test PRIVATE
-    FLEETBRAIN_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}"
-    FLEETBRAIN_BINARY_DIRECTORY="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")
+    FLEETBRAIN_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
+  if(FLEETBRAIN_UNITY_BUILD)
+    fleetbrain_batch_test_sources(${name}_test)
+  endif()
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES
                        PROPERTIES LABELS ${name} TIMEOUT 600)
 endfunction()

@@ -40,16 +40,6 @@ check_javascript() { tsc --project web && NODE_PATH=/usr/share/nodejs eslint --f
 
 check_openapi() { scripts/redocly.sh lint --format stylish docs/openapi.yaml; }
 
-check_clang_tidy() {
-  # Generates the headers, and one compile command for each file.
-  scripts/build.sh --preset incremental fleetbrain_proto >/dev/null || return
-  # Largest first, so that no long job starts last.
-  list_files '*.cpp' | xargs ls -S |
-    xargs --max-procs="$(scripts/job_count.sh)" --max-args=1 clang-tidy-16 -p build/incremental \
-      --quiet --extra-arg=-Wno-unknown-warning-option 2>&1 |
-    { grep --invert-match ' generated\.$' || true; }
-}
-
 failures=()
 check_format || failures+=(clang-format)
 check_file_sizes || failures+=(file-size)
@@ -59,6 +49,6 @@ check_python_style || failures+=(flake8)
 check_python_types || failures+=(mypy)
 check_javascript || failures+=(javascript)
 check_openapi || failures+=(redocly)
-[[ ${1:-} == --no-clang-tidy ]] || check_clang_tidy || failures+=(clang-tidy)
+[[ ${1:-} == --no-clang-tidy ]] || scripts/run_clang_tidy.py || failures+=(clang-tidy)
 echo "lint.sh: failed checks: ${failures[*]:-none}"
 ((${#failures[@]} == 0))

@@ -72,6 +72,26 @@ def get_job_count() -> int:
     return int(subprocess.check_output(REPOSITORY / "scripts/job_count.sh"))
 
 
+def _list_git_paths(*arguments: str) -> list[str]:
+    output = subprocess.check_output(["git", *arguments], cwd=REPOSITORY, text=True)
+    return output.split("\0")[:-1]
+
+
+def list_source_paths() -> list[str]:
+    """Returns the repository's files, with new ones and without deleted ones."""
+    paths = _list_git_paths("ls-files", "-z", "--cached", "--others", "--exclude-standard")
+    return [path for path in paths if (REPOSITORY / path).is_file()]
+
+
+def list_changed_paths(commit: str) -> set[str]:
+    """Returns the files that differ from `commit`, or all files if the clone lacks `commit`."""
+    try:
+        return {*_list_git_paths("diff", "-z", "--name-only", "--no-renames", commit, "--"),
+                *_list_git_paths("ls-files", "-z", "--others", "--exclude-standard")}
+    except subprocess.CalledProcessError:
+        return set(list_source_paths())
+
+
 class SourceCopy:
     """The copy in build/NAME. Unchanged files keep their times, so builds are incremental."""
 
@@ -81,9 +101,7 @@ class SourceCopy:
         self._build_command = ["scripts/build.sh"]
 
     def update_files(self) -> None:
-        listing = subprocess.check_output(
-            ["git", "ls-files", "-z", "--cached", "--others", "--exclude-standard"], cwd=REPOSITORY)
-        paths = {path for path in listing.decode().split("\0") if (REPOSITORY / path).is_file()}
+        paths = set(list_source_paths())
         for path in paths:
             content, copy = (REPOSITORY / path).read_bytes(), self.directory / path
             if not copy.exists() or copy.read_bytes() != content:
