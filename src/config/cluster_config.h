@@ -15,6 +15,8 @@
 
 namespace fleetbrain {
 
+inline constexpr std::uint32_t kMaxWorkerCount = 256;  // Of one brain.
+
 // The endpoints are the ones that other machines connect to.
 struct BrainConfig {
   BrainId id;
@@ -32,6 +34,7 @@ struct BrainConfig {
   std::vector<Endpoint> robot_candidates;
   std::vector<Endpoint> peer_candidates;
   std::vector<Endpoint> api_candidates;
+  std::string zone;  // Empty for the default zone. A rack's number is local to its zone.
 
   [[nodiscard]] bool lacks_robot_endpoint() const {
     return !robot_name.empty() && robot_endpoint == Endpoint{};
@@ -46,6 +49,15 @@ struct SiteConfig {
   std::vector<BrainId> replicas;
   // Sizes the site's fraction of the pool. It is an estimate, not a limit.
   std::uint32_t expected_robot_count = 0;
+  // Holds the majority of the replicas, and at least one of each robot's two brains.
+  std::string home_zone;
+  // The other zones that the site may use. If absent, every zone that is no site's home_zone.
+  std::optional<std::vector<std::string>> overflow_zones;
+};
+
+struct ScalingConfig {
+  // From the request for a further brain to the end of its warm-up.
+  Duration start_delay = 30s;
 };
 
 struct ControlConfig {
@@ -114,14 +126,29 @@ struct TaskConfig {
 // The part of the configuration file that the protocol cores read. Shared and immutable: a reload
 // replaces the whole object.
 struct ClusterConfig {
-  std::vector<BrainConfig> brains;  // Sorted by id.
+  // The listed brains, sorted by id. A BrainDirectory also has those that have joined.
+  std::vector<BrainConfig> brains;
   std::vector<SiteConfig> sites;
   ControlConfig control;
   PolicyConfig policy;
   TaskConfig tasks;
+  ScalingConfig scaling;
+  // Set only in the configuration of a brain that has joined: that brain itself.
+  std::optional<BrainConfig> joined_brain;
+
+  [[nodiscard]] bool is_zone_allowed(const SiteConfig& site, std::string_view zone) const {
+    if (zone == site.home_zone) {
+      return true;
+    }
+    return site.overflow_zones ? std::ranges::count(*site.overflow_zones, zone) > 0
+                               : std::ranges::count(sites, zone, &SiteConfig::home_zone) == 0;
+  }
 
   // Each returns nullptr if there is no match.
   [[nodiscard]] const BrainConfig* find_brain(BrainId id) const {
+    if (joined_brain && joined_brain->id == id) {
+      return &*joined_brain;
+    }
     const auto brain = std::ranges::lower_bound(brains, id, {}, &BrainConfig::id);
     return brain != brains.end() && brain->id == id ? &*brain : nullptr;
   }

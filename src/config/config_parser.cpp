@@ -127,6 +127,14 @@ Endpoint read_ip_address(const TomlTable& table, std::string_view key) {
   return *endpoint;
 }
 
+std::string read_zone(const TomlTable& table, std::string_view key) {
+  std::string zone = table.get_string(key);
+  if (const auto valid = validate_name(zone); !valid && table.has_key(key)) {
+    table.report_error(key, valid.error().message);
+  }
+  return zone;
+}
+
 void read_brains(const TomlTable& root, ClusterConfig& cluster) {
   std::set<BrainId> ids;
   std::set<std::pair<bool, std::string>> addresses;
@@ -135,7 +143,8 @@ void read_brains(const TomlTable& root, ClusterConfig& cluster) {
     BrainConfig& brain = cluster.brains.emplace_back(
         BrainConfig{.id = BrainId{table.get_integer("id", 0U, 0, kMaxId)},
                     .rack = table.get_integer("rack", 0U, 0, kMaxId),
-                    .worker_count = table.get_integer("workers", 1U, 1, 256)});
+                    .worker_count = table.get_integer("workers", 1U, 1, kMaxWorkerCount),
+                    .zone = read_zone(table, "zone")});
     for (const BrainAddressField& field : kBrainAddressFields) {
       if (const std::string text = table.get_string(field.key); has_host_name(text)) {
         brain.*field.name = text;
@@ -182,13 +191,31 @@ std::vector<BrainId> read_replicas(const TomlTable& table, const ClusterConfig& 
   return replicas;
 }
 
+void read_site_zones(const TomlTable& table, const ClusterConfig& cluster, SiteConfig& site) {
+  site.home_zone = read_zone(table, "home_zone");
+  if (std::ranges::count(cluster.brains, site.home_zone, &BrainConfig::zone) == 0) {
+    table.report_error("home_zone",
+                       site.home_zone.empty()
+                           ? "required key is missing: every [[brains]] table has a zone"
+                           : "no [[brains]] table has zone=" + quote_toml_string(site.home_zone));
+  }
+  if (table.has_key("overflow_zones")) {
+    for (const std::string& zone :
+         site.overflow_zones.emplace(table.get_strings("overflow_zones"))) {
+      if (const auto valid = validate_name(zone); !valid) {
+        table.report_error("overflow_zones", valid.error().message);
+      }
+    }
+  }
+}
+
 void read_sites(const TomlTable& root, ClusterConfig& cluster) {
   std::set<SiteId> ids;
   std::set<std::string> names;
   std::set<std::uint64_t> group_ids;
   for (const TomlTable& table : root.get_tables("sites")) {
     table.require_keys({"id", "name", "group_id", "replicas"});
-    const SiteConfig& site = cluster.sites.emplace_back(SiteConfig{
+    SiteConfig& site = cluster.sites.emplace_back(SiteConfig{
         .id = SiteId{table.get_integer("id", 0U, 0, kMaxId)},
         .name = table.get_string("name"),
         .group_id = read_group_id(table),
@@ -197,6 +224,7 @@ void read_sites(const TomlTable& root, ClusterConfig& cluster) {
     if (const auto valid = validate_name(site.name); !valid) {
       table.report_error("name", valid.error().message);
     }
+    read_site_zones(table, cluster, site);
     require_unique(ids, site.id, table, "id");
     require_unique(names, site.name, table, "name");
     require_unique(group_ids, site.group_id, table, "group_id");
@@ -210,6 +238,9 @@ void read_config(const TomlTable& root, ConfigFile& config) {
   read_api(root.get_table("api"), config.server.api);
   read_control(root.get_table("control"), config.cluster.control);
   read_tasks(root.get_table("tasks"), config.cluster.tasks);
+  ScalingConfig& scaling = config.cluster.scaling;
+  scaling.start_delay =
+      root.get_table("scaling").get_duration("start_delay_s", scaling.start_delay, 0, 3600);
   read_policy(root.get_table("policy"), config.cluster.policy);
   read_brains(root, config.cluster);
   read_sites(root, config.cluster);

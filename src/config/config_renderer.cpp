@@ -119,9 +119,34 @@ stall_ms = {}
   return text;
 }
 
+// The default is omitted, so that brains of release 0.4.0 accept the file.
+std::string render_scaling(const ScalingConfig& scaling) {
+  return fmt::format(
+      "\n{0}[scaling]\n{0}start_delay_s = {1}  # From the request for a brain to its first "
+      "chunk.\n",
+      scaling.start_delay == ScalingConfig{}.start_delay ? "# " : "",
+      to_seconds(scaling.start_delay));
+}
+
+std::string render_site_zones(const SiteConfig& site) {
+  std::string text;
+  if (!site.home_zone.empty()) {
+    text += fmt::format("home_zone = {}\n", quote_toml_string(site.home_zone));
+  }
+  if (site.overflow_zones) {
+    std::vector<std::string> literals(site.overflow_zones->size());
+    std::ranges::transform(*site.overflow_zones, literals.begin(), quote_toml_string);
+    text += fmt::format("overflow_zones = [{}]\n", fmt::join(literals, ", "));
+  }
+  return text;
+}
+
 std::string render_brain(const BrainConfig& brain) {
   std::string text = fmt::format("\n[[brains]]\nid = {}\nrack = {}\nworkers = {}\n", brain.id.value,
                                  brain.rack, brain.worker_count);
+  if (!brain.zone.empty()) {
+    text += fmt::format("zone = {}\n", quote_toml_string(brain.zone));
+  }
   for (const BrainAddressField& field : kBrainAddressFields) {
     text += fmt::format("{} = \"{}\"\n", field.key, format_brain_address(brain, field));
   }
@@ -143,9 +168,9 @@ name = {}
 group_id = "{:016x}"
 replicas = [{}]
 expected_robots = {}
-)",
+{})",
                      site.id.value, quote_toml_string(site.name), site.group_id,
-                     fmt::join(replicas, ", "), site.expected_robot_count);
+                     fmt::join(replicas, ", "), site.expected_robot_count, render_site_zones(site));
 }
 
 std::string render_config_file(const ConfigFile& config) {
@@ -155,7 +180,8 @@ std::string render_config_file(const ConfigFile& config) {
       "format_version = {}\n",
       kConfigFormatVersion);
   text += render_server(config.server) + render_control(config.cluster.control) +
-          render_tasks(config.cluster.tasks) + render_policy(config.cluster.policy);
+          render_tasks(config.cluster.tasks) + render_scaling(config.cluster.scaling) +
+          render_policy(config.cluster.policy);
   text +=
       "\n# A rack is a failure domain, and a worker is an accelerator. robot_address is UDP and\n"
       "# peer_address is TCP. api_address is HTTP on a loopback address, and HTTPS on any other.\n";

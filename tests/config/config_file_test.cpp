@@ -55,6 +55,25 @@ TEST(ConfigFileTest, RenderedFileReadsBack) {
   EXPECT_EQ(parsed->get_secrets_directory(), "/etc/a/other secrets");
 }
 
+TEST(ConfigFileTest, SiteUsesItsHomeZoneAndThoseOfNoOtherSite) {
+  ConfigFile config{.cluster = make_cluster(2, 2)};
+  config.cluster.brains[0].zone = "north_edge";
+  config.cluster.brains[1].zone = "south_edge";
+  config.cluster.sites = {{SiteId{0}, "north", 1, {BrainId{0}}, 0, "north_edge"},
+                          {SiteId{1}, "south", 2, {BrainId{1}}, 0, "south_edge", {{"region_b"}}}};
+  config.cluster.scaling.start_delay = 90s;
+
+  const auto parsed = parse_config_file(render_config_file(config), "a.toml");
+  ASSERT_TRUE(parsed) << parsed.error().message;
+  const ClusterConfig& cluster = parsed->cluster;
+  EXPECT_EQ(cluster.scaling.start_delay, 90s);
+  EXPECT_TRUE(cluster.is_zone_allowed(cluster.sites[0], "north_edge"));
+  EXPECT_FALSE(cluster.is_zone_allowed(cluster.sites[0], "south_edge"));
+  EXPECT_TRUE(cluster.is_zone_allowed(cluster.sites[0], "region_a"));
+  EXPECT_FALSE(cluster.is_zone_allowed(cluster.sites[1], "region_a"));
+  EXPECT_TRUE(cluster.is_zone_allowed(cluster.sites[1], "region_b"));
+}
+
 TEST(ConfigFileTest, DocumentedKeysHaveTheDefaultValues) {
   const auto page = read_file(FLEETBRAIN_SOURCE_DIRECTORY "/docs/configuration.md");
   ASSERT_TRUE(page);
@@ -82,6 +101,10 @@ TEST(ConfigFileTest, RefusesInconsistentFiles) {
       {site + "name = 'a'\nreplicas = []", "expected 1 to 9 brain ids"},
       {site + "name = 'a/b'\nreplicas = [4]", "a.toml:10: sites[0].name: expected a name"},
       {"[[sites]]\nid = 0\ngroup_id = 'x'\nname = 'a'\nreplicas = [4]", "16 hexadecimal digits"},
+      {"zone = 'a b'", "a.toml:7: brains[0].zone: expected a name"},
+      {"zone = 'a'\n" + site + "name = 'a'\nreplicas = [4]", "home_zone: required key is missing"},
+      {site + "name = 'a'\nreplicas = [4]\nhome_zone = 'b'", "no [[brains]] table has zone=\"b\""},
+      {site + "name = 'a'\nreplicas = [4]\noverflow_zones = ['']", "overflow_zones: expected a"},
   };
   for (const auto& [text, expected_message] : cases) {
     const auto config = parse_config_file(std::string(kOneBrain) + text, "a.toml");

@@ -20,7 +20,7 @@ bool is_unanswered(const proto::SyncRequest& sync) {
 
 // A brain that has left the configuration, or whose name has not resolved, can have no grant.
 const BrainConfig* find_addressable_brain(const LeaderContext& context, BrainId brain_id) {
-  const BrainConfig* brain = context.config->find_brain(brain_id);
+  const BrainConfig* brain = context.placement.get_directory().find_brain(brain_id);
   return brain != nullptr && !brain->lacks_robot_endpoint() ? brain : nullptr;
 }
 

@@ -1,1 +1,1 @@
-fleetbrain_add_library(placement fleetbrain::common fleetbrain::proto)
+fleetbrain_add_library(placement fleetbrain::common fleetbrain::proto fleetbrain::config)

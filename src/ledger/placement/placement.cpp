@@ -55,9 +55,10 @@ class Placement::Implementation {
   Implementation(SiteId site_id, std::uint64_t random_seed)
       : site_id_(site_id), random_(random_seed) {}
 
-  void update_config(BrainTime now, const ClusterConfig& config) {
-    pool_.update_config(now, config, site_id_);
-    const SiteConfig* site = config.find_site(site_id_);
+  void update_config(BrainTime now, const std::shared_ptr<const ClusterConfig>& config) {
+    directory_.update_config(config);
+    pool_.update_config(now, *config, site_id_);
+    const SiteConfig* site = config->find_site(site_id_);
     expected_robot_count_ = site != nullptr ? static_cast<int>(site->expected_robot_count) : 0;
   }
 
@@ -140,6 +141,8 @@ class Placement::Implementation {
     return has_failed_owner ? PlacementDecision{}
                             : plan_move(now, robot_id, /*is_urgent=*/false, std::nullopt);
   }
+
+  [[nodiscard]] const BrainDirectory& get_directory() const { return directory_; }
 
   [[nodiscard]] std::vector<BrainLoad> get_brain_loads(BrainTime now) const {
     std::vector<BrainLoad> loads;
@@ -387,6 +390,7 @@ class Placement::Implementation {
 
   SiteId site_id_;
   Random random_;
+  BrainDirectory directory_;
   PoolView pool_;
   std::unordered_map<RobotId, RobotRecord> robots_;
   int expected_robot_count_ = 0;
@@ -402,7 +406,7 @@ Placement::Placement(BrainTime now, const std::shared_ptr<const ClusterConfig>& 
 Placement::~Placement() = default;
 
 void Placement::update_config(BrainTime now, const std::shared_ptr<const ClusterConfig>& config) {
-  implementation_->update_config(now, *config);
+  implementation_->update_config(now, config);
 }
 
 proto::LoadReportReply Placement::handle_load_report(BrainTime now,
@@ -422,6 +426,8 @@ PlacementDecision Placement::decide_placement(BrainTime now, RobotId robot_id,
 BrainView* Placement::find_owner(BrainTime now, RobotId robot_id) {
   return implementation_->find_owner(now, robot_id);
 }
+
+const BrainDirectory& Placement::get_directory() const { return implementation_->get_directory(); }
 
 std::vector<BrainLoad> Placement::get_brain_loads(BrainTime now) const {
   return implementation_->get_brain_loads(now);

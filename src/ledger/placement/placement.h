@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "config/cluster_config.h"
+#include "config/brain_directory.h"
 #include "ledger/placement/pool_view.h"
 #include "proto/load.pb.h"
 
@@ -64,6 +64,7 @@ class Placement {
                                      const FailureReport& failure_report);
   // nullptr if the robot has no owner. Valid until the next call of another method.
   BrainView* find_owner(BrainTime now, RobotId robot_id);
+  [[nodiscard]] const BrainDirectory& get_directory() const;
   // The newest report of each brain. It is empty for a brain of the subset that is lost without
   // one.
   [[nodiscard]] std::vector<BrainLoad> get_brain_loads(BrainTime now) const;

@@ -59,10 +59,10 @@ PeerSender::PeerSender(EventLoop& loop, BrainId brain_id, const SecretKey& clust
       }) {}
 
 void PeerSender::update_config(std::shared_ptr<const ClusterConfig> config, Duration timeout) {
-  config_ = std::move(config);
+  directory_.update_config(std::move(config));
   timeout_ = timeout;
   for (auto& [id, peer] : peers_) {
-    const BrainConfig* brain = config_->find_brain(id);
+    const BrainConfig* brain = directory_.find_brain(id);
     if (peer.connection &&
         (brain == nullptr ||
          (brain->peer_endpoint != peer.connection->endpoint &&
@@ -128,7 +128,7 @@ void PeerSender::start_connection(BrainTime now, Peer& peer) {
       Connection{.socket = TcpSocket(loop_), .handshake_deadline = now + timeout_});
   peer.connection = connection;
   peer.next_connect_time = now + kMinConnectInterval;
-  const BrainConfig* brain = config_->find_brain(peer.id);
+  const BrainConfig* brain = directory_.find_brain(peer.id);
   if (brain == nullptr || brain->peer_endpoint == Endpoint{}) {
     fail_connection(peer, connection,
                     brain == nullptr ? "the brain is not in the configuration"

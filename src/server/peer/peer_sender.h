@@ -8,7 +8,7 @@
 #include <string>
 #include <string_view>
 
-#include "config/cluster_config.h"
+#include "config/brain_directory.h"
 #include "server/peer/peer_frame.h"
 #include "support/net/event_loop.h"
 
@@ -73,7 +73,7 @@ class PeerSender {
   BrainId brain_id_;
   SecretKey cluster_secret_;
   std::function<void(BrainId peer_id)> handle_disconnect_;
-  std::shared_ptr<const ClusterConfig> config_;
+  BrainDirectory directory_;
   Duration timeout_{};
   std::map<BrainId, Peer> peers_;  // Never erased: completion handlers refer to the values.
   LoopTimer timer_;
