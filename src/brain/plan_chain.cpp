@@ -26,16 +26,24 @@ std::int64_t count_segments(Duration duration, Duration step) {
 
 }  // namespace
 
+// A sequence between two links is of a chunk that was in flight when the chain restarted. The robot
+// runs it only because it agrees with the plan, so it does not restart the chain again.
+std::vector<PlanChain::Link>::const_iterator PlanChain::find_running_link(
+    const RequestContext& request) const {
+  const auto next = std::ranges::upper_bound(links_, request.plan_sequence, {}, &Link::sequence);
+  return next == links_.begin() ? links_.end() : next - 1;
+}
+
 bool PlanChain::continues_own_plan(const RequestContext& request,
                                    const MotionPlan& committed_motion) const {
-  const auto link = std::ranges::find(links_, request.plan_sequence, &Link::sequence);
+  const auto link = find_running_link(request);
   if (link == links_.end() || epoch_ != request.epoch || scene_version_ != request.scene_version) {
     return false;
   }
   // A chunk that had not arrived by its start time will never run.
   return link + 1 == links_.end()
-             ? committed_motion.get_times().empty()
-             : !request.has_dropped_chunk &&
+             ? committed_motion.get_times().empty() && link->sequence == request.plan_sequence
+             : request.dropped_sequence < link[1].sequence &&
                    std::all_of(link + 1, links_.end(), [&](const Link& later_link) {
                      return later_link.start_time > request.observation_time;
                    });
@@ -49,7 +57,7 @@ bool PlanChain::is_at_rest(Joints joints, const RequestContext& request,
 
 bool PlanChain::adopt_plan(Joints joints, RequestContext& request, MotionPlan& committed_motion) {
   if (continues_own_plan(request, committed_motion)) {
-    links_.erase(links_.begin(), std::ranges::find(links_, request.plan_sequence, &Link::sequence));
+    links_.erase(links_.begin(), find_running_link(request));
     if (request.motion_lag_us != motion_lag_us_) {
       plan_.shift_times(1us * static_cast<std::int32_t>(request.motion_lag_us - motion_lag_us_));
       plan_.splice_braking(joints, expiry_time_);
@@ -112,6 +120,7 @@ std::optional<ChunkStamp> PlanChain::stamp_chunk(BrainTime now, Joints joints,
   plan_.sample_state(splice_time_, state.get_target());
   if (!has_valid_shape(fitted, joints.size()) ||
       !fit_trajectory(joints, state.get_state(), {}, fitted)) {
+    sent_sequence_ = request.sequence;
     return stamp;  // The robot refuses the chunk, and reports why.
   }
   estimate_missing_velocities(fitted);
@@ -134,18 +143,49 @@ std::optional<ChunkStamp> PlanChain::stamp_chunk(BrainTime now, Joints joints,
   stamp.start_delay = start_time - observation_time;
   stamp.trimmed_time = start_time - origin;
   stamp.expiry_delay = expiry_time_ - observation_time;
+  sent_sequence_ = request.sequence;
   sent_.request = request;
   sent_.stamp = stamp;
+  sent_.next_resend_time = now;
+  sent_.starts_at_rest = rest_time <= splice_time_;
   return stamp;
 }
 
-bool PlanChain::restamp_chunk(BrainTime now, RobotTime probe_time) {
-  ChunkStamp& stamp = sent_.stamp;
-  if (probe_time <= sent_.request.observation_time + stamp.start_delay) {
+// After its coverage a moving arm brakes, which a later part of the chunk does not continue.
+const SentChunk* PlanChain::find_sent_chunk(BrainTime now, PlanSequence sequence) const {
+  const RequestContext& request = sent_.request;
+  const bool is_usable =
+      sequence != PlanSequence{} && sequence <= request.sequence && now <= request.get_deadline() &&
+      (sent_.starts_at_rest || now <= std::max(request.get_coverage_deadline(),
+                                               request.origin_time + sent_.stamp.start_delay));
+  return is_usable ? &sent_ : nullptr;
+}
+
+bool PlanChain::restamp_chunk(BrainTime now, Joints joints, RobotTime probe_time) {
+  // Probes that were sent before the previous copy could arrive say nothing about it.
+  if (now < sent_.next_resend_time) {
     return false;
   }
+  sent_.next_resend_time = now + sent_.request.min_margin;
+  ChunkStamp& stamp = sent_.stamp;
+  if (probe_time <= sent_.request.observation_time + stamp.start_delay) {
+    const bool is_timely = sent_.next_resend_time <= sent_.request.origin_time + stamp.start_delay;
+    sent_.next_resend_time = is_timely ? sent_.next_resend_time : now;
+    return is_timely;
+  }
   const Duration delay = std::max(stamp.start_delay, sent_.request.choose_delay(now, now));
-  stamp.trimmed_time += delay - std::exchange(stamp.start_delay, delay);
+  if (links_.back().sequence == sent_.request.sequence) {
+    links_.back().start_time = sent_.request.observation_time + delay;
+  }
+  const Duration shift = delay - std::exchange(stamp.start_delay, delay);
+  if (sent_.starts_at_rest) {
+    plan_.shift_times(shift);
+    expiry_time_ =
+        std::min(expiry_time_ + shift, sent_.request.observation_time + sent_.request.horizon);
+    plan_.splice_braking(joints, expiry_time_);
+  } else {
+    stamp.trimmed_time += shift;
+  }
   stamp.parent_sequence = sent_.request.sequence;
   return true;
 }

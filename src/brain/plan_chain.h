@@ -21,6 +21,8 @@ struct SentChunk {
   RequestContext request;
   Trajectory trajectory;
   ChunkStamp stamp;
+  bool starts_at_rest = false;
+  BrainTime next_resend_time;
 };
 
 // A brain's copy of one robot's plan, with the chunks that are still on their way. A computation
@@ -45,15 +47,15 @@ class PlanChain {
   // std::nullopt if the robot could not use it.
   std::optional<ChunkStamp> stamp_chunk(BrainTime now, Joints joints, const RequestContext& request,
                                         const Trajectory& chunk);
-  // The newest chunk, if it answers `sequence` and can still start. Otherwise nullptr.
-  [[nodiscard]] const SentChunk* find_sent_chunk(BrainTime now, PlanSequence sequence) const {
-    const bool is_usable = sequence != PlanSequence{} && sequence == sent_.request.sequence &&
-                           now <= sent_.request.get_deadline();
-    return is_usable ? &sent_ : nullptr;
-  }
-  // Stamps that chunk again, unless it could still arrive after the robot's `probe_time`. It then
-  // names no parent, so the robot runs it only where it agrees with the robot's motion.
-  bool restamp_chunk(BrainTime now, RobotTime probe_time);
+  // The newest chunk, if it answers `sequence` or a later one and can still start. Otherwise
+  // nullptr.
+  [[nodiscard]] const SentChunk* find_sent_chunk(BrainTime now, PlanSequence sequence) const;
+  // Returns whether that chunk can be resent in time. If the robot's `probe_time` is after its
+  // start, it gets a new start and no parent, so that it runs only where it agrees with the robot's
+  // motion.
+  bool restamp_chunk(BrainTime now, Joints joints, RobotTime probe_time);
+  // Of the newest chunk that stamp_chunk has returned, valid or not.
+  [[nodiscard]] PlanSequence get_sent_sequence() const { return sent_sequence_; }
   void prefetch_buffers() const {
     prefetch_elements(links_);
     prefetch_elements(plan_.get_times());
@@ -67,6 +69,9 @@ class PlanChain {
     RobotTime start_time;
   };
 
+  // The link of the request's plan_sequence, or links_.end().
+  [[nodiscard]] std::vector<Link>::const_iterator find_running_link(
+      const RequestContext& request) const;
   [[nodiscard]] bool continues_own_plan(const RequestContext& request,
                                         const MotionPlan& committed_motion) const;
 
@@ -82,6 +87,7 @@ class PlanChain {
   std::uint32_t motion_lag_us_ = 0;
   bool is_hold_ = false;
   SentChunk sent_;
+  PlanSequence sent_sequence_;
 };
 
 }  // namespace fleetbrain

@@ -25,9 +25,9 @@ struct RequestContext {
   PlanSequence sequence;
   Epoch epoch;
   std::uint64_t scene_version = 0;
-  std::uint64_t task_hash = 0;      // Of the task's id; 0 without a task.
-  PlanSequence plan_sequence;       // Of the newest chunk that the robot had accepted.
-  bool has_dropped_chunk = false;   // A later chunk has reached the robot, and does not run.
+  std::uint64_t task_hash = 0;    // Of the task's id; 0 without a task.
+  PlanSequence plan_sequence;     // Of the newest chunk that the robot had accepted.
+  PlanSequence dropped_sequence;  // Of a later chunk that has reached the robot, and does not run.
   std::uint32_t motion_lag_us = 0;  // Wraps around.
   RobotTime observation_time;
   // The window of the chunk's start. The released SDKs fix the start, so theirs has no width.

@@ -91,7 +91,7 @@ struct RobotCore::Implementation {
 
   void run_due_work(RobotTime now) {
     chunks.handle_timeout(now);
-    if (leases.send_due_probes(now, chunks.get_round_trip(), chunks.get_awaited_sequence()) &&
+    if (leases.send_due_probes(now, chunks.get_round_trip(), chunks.get_awaited_sequence(now)) &&
         leases.get_detector().needs_reference_probe()) {
       ledger.get_router().probe_reference_brains(now);
     }

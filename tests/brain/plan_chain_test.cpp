@@ -207,13 +207,48 @@ TEST_F(PlanChainTest, NewerComputationSupersedesTheRunningOne) {
 
 TEST_F(PlanChainTest, RestampedChunkKeepsItsTimingAndNamesNoParent) {
   send_reversal();
-  EXPECT_FALSE(chain.restamp_chunk(kBrainStart + 100ms, kRobotStart + 100ms));
-  ASSERT_TRUE(chain.restamp_chunk(kBrainStart + 110ms, kRobotStart + 110ms));
+  EXPECT_FALSE(chain.restamp_chunk(kBrainStart + 100ms, joints, kRobotStart + 100ms));
+  ASSERT_TRUE(chain.restamp_chunk(kBrainStart + 110ms, joints, kRobotStart + 110ms));
   const SentChunk* chunk = chain.find_sent_chunk(kBrainStart + 110ms, request.sequence);
   ASSERT_NE(chunk, nullptr);
   EXPECT_THAT(std::optional(chunk->stamp), match_stamp(130ms, 30ms, 11));
-  EXPECT_EQ(chain.find_sent_chunk(kBrainStart + 110ms, request.plan_sequence), nullptr);
-  EXPECT_EQ(chain.find_sent_chunk(kBrainStart + 691ms, request.sequence), nullptr);
+}
+
+TEST_F(PlanChainTest, ResendsAChunkFromTheAwaitedSequenceOnWhileTheArmFollowsItsParent) {
+  send_reversal();
+  EXPECT_NE(chain.find_sent_chunk(kBrainStart + 290ms, PlanSequence{10}), nullptr);
+  EXPECT_EQ(chain.find_sent_chunk(kBrainStart + 290ms, PlanSequence{12}), nullptr);
+  EXPECT_EQ(chain.find_sent_chunk(kBrainStart + 290ms, PlanSequence{}), nullptr);
+  EXPECT_EQ(chain.find_sent_chunk(kBrainStart + 291ms, request.sequence), nullptr);
+}
+
+TEST_F(PlanChainTest, ResendsAChunkOnceInEachRoundTrip) {
+  send_reversal();
+  for (const Duration time : {60ms, 69ms, 70ms}) {
+    EXPECT_EQ(chain.restamp_chunk(kBrainStart + time, joints, kRobotStart + time), time != 69ms);
+  }
+}
+
+TEST_F(PlanChainTest, ChainsARequestToAResentChunk) {
+  send_reversal();
+  ASSERT_TRUE(chain.restamp_chunk(kBrainStart + 110ms, joints, kRobotStart + 110ms));
+  advance_request(120ms);
+  ASSERT_TRUE(dispatch_request(make_motion(1)));
+  EXPECT_THAT(stamp_chunk(130ms, make_chunk(-0.02F, -1)), match_stamp(100ms, 0ms, 11));
+}
+
+// Chunk 9 was dropped before the chain restarted at plan 8, and chunk 10 was in flight then.
+TEST_F(PlanChainTest, ChunksFromBeforeARestartDoNotRestartTheChainAgain) {
+  for (const std::uint64_t dropped_sequence : {9, 11}) {
+    chain = {};
+    request.sequence = PlanSequence{11};
+    request.plan_sequence = PlanSequence{8};
+    send_reversal();
+    advance_request(60ms);
+    request.plan_sequence = PlanSequence{10};
+    request.dropped_sequence = PlanSequence{dropped_sequence};
+    EXPECT_EQ(dispatch_request({}), dropped_sequence == 9);
+  }
 }
 
 TEST(ClockMappingTest, UsesTheFastestPacketUntilItExpires) {

@@ -164,24 +164,29 @@ bool BatchDispatcher::select_batch(BrainTime now) {
   std::size_t layout_hash = 0;
   BrainTime deadline = BrainTime::max();
   batch_robots_.clear();
-  for (const auto& [order_time, request] : state_.queue.get_entries()) {
-    const BrainTime finish_time = now + cost_model.predict_likely_time(batch_robots_.size() + 1);
-    if (batch_robots_.size() == max_size ||
-        (finish_time > deadline && state_.queue.get_entries().size() <= max_size)) {
-      break;
-    }
-    if (!can_run_request(request.context, finish_time) ||
-        (overtaken_layout && request.layout_hash != *overtaken_layout)) {
-      continue;
-    }
-    const bool needs_trial = state_.isolation.get_trial_count(request.context.robot_key) > 0 ||
-                             state_.workers.find_batch(request.context.robot_key) != nullptr;
-    if (batch_robots_.empty() || (!needs_trial && request.layout_hash == layout_hash)) {
-      batch_robots_.push_back(request.context.robot_key);
-      layout_hash = request.layout_hash;
-      deadline = std::min(deadline, request.context.get_deadline());
-      if (needs_trial) {
-        return true;
+  const BrainTime critical_time = state_.planner.get_critical_order_time(now);
+  for (const bool is_critical_pass : {true, false}) {
+    for (const auto& [order_time, request] : state_.queue.get_entries()) {
+      const BrainTime finish_time = now + cost_model.predict_likely_time(batch_robots_.size() + 1);
+      if (batch_robots_.size() == max_size || (is_critical_pass && order_time > critical_time) ||
+          (finish_time > deadline && state_.queue.get_entries().size() <= max_size)) {
+        break;
+      }
+      const bool is_critical =
+          order_time <= critical_time && state_.planner.is_critical(now, request.context);
+      if (is_critical != is_critical_pass || !can_run_request(request.context, finish_time) ||
+          (overtaken_layout && request.layout_hash != *overtaken_layout)) {
+        continue;
+      }
+      const bool needs_trial = state_.isolation.get_trial_count(request.context.robot_key) > 0 ||
+                               state_.workers.find_batch(request.context.robot_key) != nullptr;
+      if (batch_robots_.empty() || (!needs_trial && request.layout_hash == layout_hash)) {
+        batch_robots_.push_back(request.context.robot_key);
+        layout_hash = request.layout_hash;
+        deadline = std::min(deadline, request.context.get_deadline());
+        if (needs_trial) {
+          return true;
+        }
       }
     }
   }

@@ -77,17 +77,20 @@ void ReplySender::reply_to_probe(BrainTime now, BrainTime arrival_time, const En
   reply.set_has_capacity(probe.has_owner_load() && reply.can_serve() && !reply.is_stalled() &&
                          !is_quarantined && state_.admission.reserve_capacity(now, robot.service));
   reply.set_planned_hold_time_ms(
-      static_cast<std::uint32_t>(state_.planner.get_planned_hold_time() / 1ms));
+      static_cast<std::uint32_t>(state_.planner.get_planned_hold_time(robot.service) / 1ms));
+  reply.set_sent_sequence(robot.plan.get_sent_sequence().value);
   if (const WorkerBatch* batch = state_.workers.find_batch(key);
       state_.queue.contains_robot(key) ||
       (batch != nullptr && (!batch->is_overdue || reply.is_stalled()))) {
     reply.set_pending_sequence(robot.last_sequence.value);
   } else if (const SentChunk* chunk =
                  robot.plan.find_sent_chunk(now, PlanSequence{probe.awaited_sequence()})) {
-    reply.set_pending_sequence(probe.awaited_sequence());
-    if (robot.plan.restamp_chunk(now, RobotTime{Duration{probe.send_time_ns()}})) {
+    reply.set_pending_sequence(chunk->request.sequence.value);
+    if (robot.plan.restamp_chunk(now, state_.policy.joints,
+                                 RobotTime{Duration{probe.send_time_ns()}})) {
       RequestContext request_context = chunk->request;
       request_context.source = source;
+      request_context.extra_reply_count = 0;  // Later probes repeat it, and the link may be full.
       transmit_chunk(now, request_context, chunk->trajectory, chunk->stamp);
     }
   }
@@ -118,9 +121,6 @@ void ReplySender::fill_schedule(BrainTime now, const RequestContext& request_con
   schedule.set_reassembly_time_us(
       to_microseconds(request_context.arrival_time - request_context.first_packet_time));
   schedule.set_reply_delay_us(to_microseconds(now - request_context.origin_time));
-  const RequestRates& min_rates = state_.admission.get_min_rates();
-  schedule.set_max_active_period_ms(static_cast<std::uint32_t>(1000 / min_rates.active_hz));
-  schedule.set_max_idle_period_ms(static_cast<std::uint32_t>(1000 / min_rates.idle_hz));
   schedule.set_hold_time_ns((now - request_context.arrival_time).count());
   schedule.set_trial_count(
       state_.isolation.get_state(now, request_context.robot_key).encode_bits());
@@ -129,9 +129,6 @@ void ReplySender::fill_schedule(BrainTime now, const RequestContext& request_con
     return;
   }
   const RobotService& service = robot->service;
-  if (service.demand.is_working() && service.covering_hz > min_rates.active_hz) {
-    schedule.set_max_active_period_ms(static_cast<std::uint32_t>(1000 / service.covering_hz));
-  }
   schedule.set_load(static_cast<float>(state_.admission.get_load()));
   state_.planner.fill_schedule(request_context, service, schedule);
   if (!state_.can_serve(now)) {

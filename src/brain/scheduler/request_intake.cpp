@@ -38,7 +38,9 @@ RequestContext make_request_context(BrainTime arrival_time, const Endpoint& sour
           .scene_version = request.scene_version(),
           .task_hash = request.has_task() ? compute_task_hash(request.task().task_id()) : 0,
           .plan_sequence = PlanSequence{request.sequence() - request.chunk_gap()},
-          .has_dropped_chunk = request.has_dropped_chunk(),
+          .dropped_sequence = PlanSequence{request.has_dropped_chunk()
+                                               ? request.sequence() - request.dropped_chunk_gap()
+                                               : 0},
           .motion_lag_us = static_cast<std::uint32_t>(request.motion_lag_us()),
           .observation_time = observation_time,
           .min_delay = min_delay,

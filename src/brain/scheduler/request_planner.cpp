@@ -42,10 +42,9 @@ void RequestPlanner::update_plan(BrainTime now) {
   }
   batch_time_ = cost_model.predict_time(batch_size_);
   batch_interval_ = batch_time_ / worker_count;
-  const bool is_shared = std::ranges::count(robots, false, [](const RobotService* robot) {
-                           return robot->demand.is_held;
-                         }) > worker_count;
-  wait_time_ = is_shared ? batch_interval_ : 0ns;
+  const std::int64_t computed_count = std::ranges::count(
+      robots, false, [](const RobotService* robot) { return robot->demand.is_held; });
+  wait_time_ = computed_count > worker_count ? batch_interval_ : 0ns;
   likely_batch_time_ = cost_model.predict_likely_time(batch_size_ + 1) + kTimerSlack;
   late_batch_time_ = cost_model.predict_upper_time(batch_size_, kHoldDeviationCount);
   const Duration spare_coverage =
@@ -62,12 +61,20 @@ void RequestPlanner::update_plan(BrainTime now) {
     total_wait += is_invited ? get_guard_time(*robot) : wait_time_;
   }
   planned_hold_time_ = batch_time_ + total_wait / std::max<std::int64_t>(std::ssize(robots), 1);
+  newcomer_hold_time_ =
+      planned_hold_time_ + (computed_count == worker_count ? batch_interval_ : 0ns);
   next_invitation_time_ =
       is_inviting_ ? std::min(next_invitation_time_, now + 3 * batch_interval_) : BrainTime::max();
 }
 
 Duration RequestPlanner::get_nominal_period(const RobotService& robot) const {
   return from_seconds(1 / get_nominal_rates(admission_.get_control()).get_offered_hz(robot.demand));
+}
+
+Duration RequestPlanner::get_covering_period(const RobotService& robot) const {
+  const Duration horizon = std::min(robot.chunk_horizon, admission_.get_control().horizon);
+  return std::max(horizon - planned_hold_time_ - get_guard_time(robot) - robot.demand.margin,
+                  horizon / 2);
 }
 
 // The rates suit the mean robot. One with a longer delay or shorter chunks needs a shorter period.
@@ -78,7 +85,7 @@ Duration RequestPlanner::get_period(const RobotService& robot) const {
   const Duration max_period =
       rate_hz >= admission_.get_rates().held_hz && !control.min_idle_rate_hz
           ? compute_safe_period(horizon, planned_hold_time_ + robot.demand.margin)
-          : std::max(horizon - planned_hold_time_ - robot.demand.round_trip, horizon / 2);
+          : get_covering_period(robot);
   // P4's limit can count from the previous request. A held chunk costs no computation, so its
   // period leaves time for a failover and two more turnarounds.
   const Duration max_held_period = std::max(
@@ -114,6 +121,11 @@ BrainTime RequestPlanner::get_order_time(BrainTime time, const RobotService& rob
   return std::min(urgent_time, time + (can_wait ? batch_interval_ : 0ns));
 }
 
+BrainTime RequestPlanner::get_critical_order_time(BrainTime now) const {
+  return now + batch_interval_ + late_batch_time_ -
+         scale_duration(planned_hold_time_, kReservedHoldCount);
+}
+
 BrainTime RequestPlanner::record_request(const RequestContext& request, RobotService& robot) {
   RobotTiming& timing = robot.timing;
   const auto add_sample = [&](Duration& mean, Duration sample) {
@@ -124,13 +136,10 @@ BrainTime RequestPlanner::record_request(const RequestContext& request, RobotSer
   add_sample(timing.reassembly_time, request.arrival_time - request.first_packet_time);
   std::erase(awaited_robots_, robot.key);
 
-  // An idle robot that joins without a chunk must not delay those that have one.
-  const bool is_joining =
-      request.coverage == 0ns && !robot.demand.is_active && timing.due_time == BrainTime::min();
   timing.source = request.source;
   timing.extra_reply_count = request.extra_reply_count;
   timing.invitation_count = 0;
-  timing.coverage_deadline = is_joining ? request.get_deadline() : request.get_coverage_deadline();
+  timing.coverage_deadline = request.get_coverage_deadline();
   // Replies pace a robot that awaits them, so after a fast batch it need not wait for the mean.
   const Duration period = awaits_replies(robot) ? get_nominal_period(robot) : get_period(robot);
   // At the nominal rate, a request that is slightly early or late does not shift the later ones.
@@ -212,6 +221,15 @@ void RequestPlanner::fill_schedule(const RequestContext& request, const RobotSer
   }
   schedule.set_planned_hold_time_ms(static_cast<std::uint32_t>(planned_hold_time_ / 1ms));
   schedule.set_period_ns(period.count());
+  // Link control may lower the robot's rate only as far as its own turnaround allows.
+  const auto get_max_period_ms = [&](double min_rate_hz) {
+    return static_cast<std::uint32_t>(
+        std::min(from_seconds(1 / min_rate_hz), get_covering_period(robot)) / 1ms);
+  };
+  const RequestRates& min_rates = admission_.get_min_rates();
+  schedule.set_max_active_period_ms(get_max_period_ms(
+      std::max(min_rates.active_hz, robot.demand.is_working() ? robot.covering_hz : 0)));
+  schedule.set_max_idle_period_ms(get_max_period_ms(min_rates.idle_hz));
   schedule.set_active_period_ns(from_seconds(1 / admission_.get_rates().active_hz).count());
   schedule.set_expected_hold_time_ns(
       workers_.get_cost_model().has_samples() ? predict_hold_time(robot).count() : 0);

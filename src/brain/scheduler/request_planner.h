@@ -29,6 +29,12 @@ class RequestPlanner {
     const Duration transfer_time = request.arrival_time - request.origin_time + request.min_margin;
     return now - request.arrival_time > 2 * (transfer_time + wait_time_);
   }
+  // A request with a later order_time is not critical.
+  [[nodiscard]] BrainTime get_critical_order_time(BrainTime now) const;
+  // A batch after one that starts at `now` may be too late for the robot's coverage.
+  [[nodiscard]] bool is_critical(BrainTime now, const RequestContext& request) const {
+    return request.get_coverage_deadline() < now + batch_interval_ + late_batch_time_;
+  }
   void fill_schedule(const RequestContext& request, const RobotService& robot,
                      proto::RequestSchedule& schedule) const;
 
@@ -40,6 +46,10 @@ class RequestPlanner {
 
   // The brain's part of a periodic request's start delay, without jitter or a backlog.
   [[nodiscard]] Duration get_planned_hold_time() const { return planned_hold_time_; }
+  // The same once `robot` is served too.
+  [[nodiscard]] Duration get_planned_hold_time(const RobotService& robot) const {
+    return robot.state == ServiceState::kServed ? planned_hold_time_ : newcomer_hold_time_;
+  }
   // How long a worker waits for a late invited request; 0 unless a missed batch causes fallback.
   [[nodiscard]] Duration get_late_request_timeout() const { return late_request_timeout_; }
   // A high quantile of the time from a request's origin_time to its reply.
@@ -47,6 +57,8 @@ class RequestPlanner {
 
  private:
   [[nodiscard]] Duration get_nominal_period(const RobotService& robot) const;
+  // The longest period at which each of the robot's chunks starts before the previous one expires.
+  [[nodiscard]] Duration get_covering_period(const RobotService& robot) const;
   [[nodiscard]] Duration get_period(const RobotService& robot) const;
   [[nodiscard]] Duration get_guard_time(const RobotService& robot) const;
   [[nodiscard]] Duration get_lead_time(const RobotService& robot) const {
@@ -68,6 +80,7 @@ class RequestPlanner {
   Duration batch_interval_{};  // Between the starts of batches on any worker.
   Duration wait_time_{};       // Of a request that has just missed the start of a batch.
   Duration planned_hold_time_{};
+  Duration newcomer_hold_time_{};
   Duration late_request_timeout_{};
 
   std::vector<RobotService*> candidates_;

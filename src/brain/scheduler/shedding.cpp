@@ -38,10 +38,13 @@ SheddingPlan::SheddingPlan(BrainTime now, const std::vector<RobotService*>& robo
   for (RobotService* robot : robots) {
     // Shedding a held robot frees no worker, and a refusal takes as many packets as a held chunk.
     if (!robot->demand.is_held) {
-      sites_[robot->site_id].insert_robot(robot);
+      Site& site = sites_[robot->site_id];
+      (robot->state == ServiceState::kServed ? site.served : site.shed).push_back(robot);
     }
   }
-  for (const auto& [site_id, site] : sites_) {
+  for (auto& [site_id, site] : sites_) {
+    std::ranges::stable_sort(site.served, std::greater{}, get_candidate_key);
+    std::ranges::stable_sort(site.shed, std::greater{}, get_candidate_key);
     served_count_ += std::ssize(site.served);
     served_demand_hz_ += compute_demand_hz(site.served, min_rates);
   }

@@ -144,7 +144,7 @@ Result<> ChunkSession::send_request(RobotTime now) {
   // Shared by all cores of a thread, so that a request allocates nothing and a core stays small.
   thread_local proto::UplinkMessage message;
   proto::ChunkRequest& request = *message.mutable_chunk_request();
-  encode_scheduling_fields(now, request);
+  encode_scheduling_fields(now, header.sequence, request);
   RETURN_IF_ERROR(encoder_.encode_request(
       header, snapshot, get_link().get_observation_budget(activity_), get_turnaround(), request));
   if (!context_.message_sender.send_message(
@@ -166,7 +166,17 @@ Result<> ChunkSession::send_request(RobotTime now) {
   return {};
 }
 
-void ChunkSession::encode_scheduling_fields(RobotTime now, proto::ChunkRequest& request) const {
+// A lost chunk is not worth resending at the active rate, if the next one is soon and in time.
+PlanSequence ChunkSession::get_awaited_sequence(RobotTime now) const {
+  const PlanSequence sequence{newest_replied_sequence_.value + 1};
+  const bool is_needed = timing_.is_loss_costly(Activity::kActive, active_period_) ||
+                         cycle_.get_period() > active_period_ ||
+                         cycle_.get_periodic_time() > now + get_turnaround();
+  return sequence <= cycle_.get_newest_sequence() && is_needed ? sequence : PlanSequence{};
+}
+
+void ChunkSession::encode_scheduling_fields(RobotTime now, PlanSequence sequence,
+                                            proto::ChunkRequest& request) const {
   request.set_activity(demand_.encode_activity());
   request.set_omits_observation(omits_observation());
   request.set_min_period_ns(get_link().get_min_period(activity_).count());
@@ -187,6 +197,8 @@ void ChunkSession::encode_scheduling_fields(RobotTime now, proto::ChunkRequest& 
   request.set_extra_margin_us(
       static_cast<std::uint32_t>((timing_.get_margin() - round_trip) / 1us));
   request.set_has_dropped_chunk(has_dropped_chunk);
+  request.set_dropped_chunk_gap(has_dropped_chunk ? sequence.value - newest_received_sequence_.value
+                                                  : 0);
   request.set_is_failover(is_failover_);
   request.set_trial_count(context_.leases.get_detector().get_trial_count());
   if (!is_failover_ && request.trial_count() == 0) {

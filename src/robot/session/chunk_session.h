@@ -39,10 +39,7 @@ class ChunkSession {
   [[nodiscard]] Duration get_round_trip() const { return timing_.get_round_trip(); }
   [[nodiscard]] Duration get_turnaround() const { return timing_.get_turnaround(); }
   // Of the newest request if it has no reply, and otherwise 0.
-  [[nodiscard]] PlanSequence get_awaited_sequence() const {
-    const PlanSequence sequence = cycle_.get_newest_sequence();
-    return sequence > newest_replied_sequence_ ? sequence : PlanSequence{};
-  }
+  [[nodiscard]] PlanSequence get_awaited_sequence(RobotTime now) const;
   // Of the newest chunk.
   [[nodiscard]] Duration get_start_delay() const { return start_delay_; }
   [[nodiscard]] RobotTime get_gap_end() const { return publisher_.get_gap_end(); }
@@ -58,7 +55,8 @@ class ChunkSession {
  private:
   bool prepare_observation(RobotTime now);
   Result<> send_request(RobotTime now);
-  void encode_scheduling_fields(RobotTime now, proto::ChunkRequest& request) const;
+  void encode_scheduling_fields(RobotTime now, PlanSequence sequence,
+                                proto::ChunkRequest& request) const;
   void clear_refusal();
   // `reply` is a Chunk or a GoLocal.
   std::optional<PendingRequest> claim_request(const auto& reply);

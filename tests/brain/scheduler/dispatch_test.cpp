@@ -54,6 +54,20 @@ TEST_F(DispatchTest, ServesActiveRobotsFirstWhileCoverageAllows) {
   EXPECT_THAT(computed_robot_ids, ElementsAre(0, 3, 2, 1));
 }
 
+TEST_F(DispatchTest, RobotThatCannotWaitForTheNextBatchPassesEarlierRequests) {
+  update_config({}, /*max_batch=*/1);
+  const Duration usual_base = std::exchange(batch_base, 98ms);
+  robots[1].coverage_end = now + 700ms;
+  robots[2].coverage_end = now + 115ms;
+  send_request(0);
+  batch_base = usual_base;
+  send_request(1);
+  run_for(10ms);
+  send_request(2);
+  run_for(120ms);
+  EXPECT_THAT(computed_robot_ids, ElementsAre(0, 2, 1));
+}
+
 TEST_F(DispatchTest, BatchHasOneTensorLayout) {
   send_request(0);
   for (const auto& [index, size] : {std::pair{1U, 2U}, std::pair{2U, 3U}, std::pair{3U, 2U}}) {
@@ -114,6 +128,45 @@ TEST_F(DispatchTest, ResendsALostChunkWithoutComputingIt) {
   EXPECT_EQ(robot.chunk_count, 1);
   EXPECT_EQ(robot.late_chunk_count, 0);
   EXPECT_THAT(batch_sizes, ElementsAre(1));
+  // The arm is at rest, so the chunk is shifted whole.
+  for (const auto& reply : robot.replies) {
+    EXPECT_EQ(reply.chunk().trimmed_ns(), 0);
+  }
+}
+
+TEST_F(DispatchTest, ResendsALostChunkUnchangedAndWithoutCopiesBeforeItsStart) {
+  Robot& robot = robots[1];
+  proto::ChunkRequest fields;
+  fields.set_delay_ns(Duration{200ms}.count());
+  fields.set_extra_reply_count(1);
+  send_request(1, fields);
+  run_for(30ms);
+  ASSERT_EQ(robot.chunk_count, 2);
+  const proto::Chunk chunk = robot.replies.at(0).chunk();
+  proto::Probe probe;
+  probe.set_awaited_sequence(chunk.sequence());
+  EXPECT_EQ(send_probe(robot, probe).sent_sequence(), chunk.sequence());
+  EXPECT_EQ(robot.chunk_count, 3);
+  EXPECT_EQ(robot.replies.at(2).chunk().start_delay_ns(), chunk.start_delay_ns());
+  EXPECT_EQ(robot.replies.at(2).chunk().parent_gap(), chunk.parent_gap());
+}
+
+TEST_F(DispatchTest, TellsANewRobotTheHoldTimeOfASharedWorker) {
+  robots[0].is_running = true;
+  run_for(1s);
+  EXPECT_EQ(send_probe(robots[0]).planned_hold_time_ms(), 10);
+  EXPECT_EQ(send_probe(robots[1]).planned_hold_time_ms(), 20);
+}
+
+TEST_F(DispatchTest, LongestPeriodLeavesTheRobotsOwnMargin) {
+  update_config({.min_rate_hz = 1}, /*max_batch=*/1);
+  run_for(100ms);
+  proto::ChunkRequest fields;
+  fields.set_extra_margin_us(200'000);
+  send_request(1, fields);
+  run_for(20ms);
+  EXPECT_LE(1ms * robots[1].replies.at(0).chunk().schedule().max_active_period_ms(),
+            ControlConfig{}.horizon - 210ms);
 }
 
 class TwoWorkerTest : public DispatchTest {
