@@ -5,8 +5,11 @@ summarize_machines.py turns the files of all machines into a table.
 """
 
 import argparse
+import ipaddress
 import json
 import os
+import ssl
+import sys
 import threading
 import time
 import tomllib
@@ -52,19 +55,24 @@ def read_network_counters() -> dict[str, float]:
             "dropped_datagrams": int(values[names.index("RcvbufErrors")])}
 
 
-def read_brain_counters(config_path: Path, token: str, host: str) -> dict[str, float]:
+def read_brain_counters(config_path: Path, secrets_directory: Path, host: str) -> dict[str, float]:
     """Returns the counters of those brains at the address `host` that answer within 0.2 s."""
+    token = (secrets_directory / "admin.token").read_text().strip()
+    scheme = "http" if ipaddress.ip_address(host).is_loopback else "https"
+    context = ssl.create_default_context(cafile=secrets_directory / "tls.crt")
+    context.check_hostname = False  # Only the cluster's own certificate is trusted.
     counters: dict[str, float] = Counter()
     for brain in tomllib.loads(config_path.read_text())["brains"]:
         if brain["api_address"].rpartition(":")[0] != host:
             continue
-        request = urllib.request.Request(f"http://{brain['api_address']}/metrics",
+        request = urllib.request.Request(f"{scheme}://{brain['api_address']}/metrics",
                                          headers={"Authorization": f"Bearer {token}"})
         try:
-            with urllib.request.urlopen(request, timeout=0.2) as response:
+            with urllib.request.urlopen(request, timeout=0.2, context=context) as response:
                 lines = response.read().decode().splitlines()
-        except OSError:
-            continue  # The brain is starting, or a fault has stopped it.
+        except OSError as error:  # The brain can be starting, or a fault can have stopped it.
+            print(f"warning: url={request.full_url}: {error}", file=sys.stderr)
+            continue
         for line in lines:
             name = line.partition(" ")[0].removeprefix("fleetbrain_")
             if name in BRAIN_COUNTERS:
@@ -84,11 +92,11 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--duration-s", type=int, required=True)
     parser.add_argument("--config", type=Path, help="the run's fleetsim-cluster/fleetbrain.toml")
-    parser.add_argument("--token-file", type=Path, help="a token that may read /metrics")
-    parser.add_argument("--address", help="this machine's address in that configuration")
+    parser.add_argument("--secrets", type=Path, help="the run's secrets directory")
+    parser.add_argument("--address", help="this machine's IPv4 address in that configuration")
     options = parser.parse_args()
-    if len({options.config is None, options.token_file is None, options.address is None}) > 1:
-        parser.error("--config, --token-file and --address must be given together")
+    if len({options.config is None, options.secrets is None, options.address is None}) > 1:
+        parser.error("--config, --secrets and --address must be given together")
 
     stall_times_s: list[float] = []
     threading.Thread(target=record_stalls, args=(stall_times_s,), daemon=True).start()
@@ -98,8 +106,7 @@ def main() -> None:
                   **read_cpu_times(), **read_process_times(), **read_network_counters()}
         stall_times_s.clear()
         if options.config and options.config.exists():
-            token = options.token_file.read_text().strip()
-            sample.update(read_brain_counters(options.config, token, options.address))
+            sample.update(read_brain_counters(options.config, options.secrets, options.address))
         print(json.dumps(sample), flush=True)
 
 

@@ -6,3 +6,63 @@ How does `scenarios/limits/busy_fleet.toml` run at full size with real processes
 One 32-core host could not say. Its arms send 4.5 Gbit/s in about 480,000 packets a second. Beside other work, 62% of their ticks
 were late there, so the run measured the host. A virtual machine with a user-space tunnel carries a few hundred Mbit/s at MTU 1,500,
 so the smallest cluster with slack has 40 machines for the arms and 50 for the brains, at about 100 Mbit/s each.
+
+## Method
+
+The machines have 3 cores each, on shared hosts whose speed varies by up to a factor of 2. A brain machine runs three brains of one rack.
+The tunnel adds about 2 ms to a round trip. No machine was excluded and no run was repeated. The model is a timed wait.
+Each machine ran [`fleetsim run`](../../docs/real_runs.md#on-several-machines) and `benchmarks/machines/sample_machine.py`, and
+`summarize_machines.py` gave their tables. The phases come from the exported history. Where a cell has two values, they are seeds 1 and 2.
+
+## Release 0.4.0
+
+**No promise was violated, and all 66,825 picks were saved once.** Seven of the eight limits that this release can report were missed.
+
+| Figure | Separate machines | Virtual time, seed 1 | Target |
+|---|---|---|---|
+| Avoidable fallback, ppm | 119; 126 | 44 | 25 |
+| Of working arms | 59; 70 | 7 | 10, and 25 on separate machines |
+| Their rate, Hz | 9.62; 9.63 | 9.67 | 9.75 |
+| Their frame at p10, kB of 20 | 11.1; 11.6 | 20 | 19 |
+| Their plan age at p99, ms | 287; 286 | 267 | 230 |
+| Longest recovery, ms | 690; 956 | 568 | 500 |
+| Cold start, ms | 1,422; 1,388 | 1,391 | 800 |
+| Late ticks | 0.44%; 0.46% | 0 | |
+
+| Phase, ms | p50 | p90 | p99 | Last | Limit, p50 | How the limit is counted |
+|---|---|---|---|---|---|---|
+| Working arms: observation to arrival | 86; 85 | 126; 125 | 154; 153 | 668; 518 | 56 | A mean round trip of 18, and 38 for a batch of 2.4, the smallest with which 450 workers serve 28,000 requests a second |
+| Working arms: arrival to start | 30; 30 | 45; 45 | 71; 69 | 261; 380 | 3 | Half a tick |
+| Power-on to the first chunk | 649; 649 | 968; 971 | 1,083; 1,093 | 1,356; 1,338 | 65 | Two round trips, a commit of 5, and a batch of one |
+| Of that: to the first grant | 435; 428 | 751; 752 | 825; 823 | 1,016; 1,057 | 23 | |
+| Grant to the first request | 71; 74 | 152; 152 | 175; 175 | 331; 357 | 0 | |
+| Request to its chunk | 45; 44 | 55; 55 | 86; 84 | 586; 374 | 42 | |
+| Chunk to its start | 92; 93 | 96; 96 | 102; 101 | 221; 221 | 3 | |
+| Link back to the first chunk, 300 arms | 212; 197 | 328; 358 | 464; 564 | 529; 652 | 106 | Half a period and one exchange |
+| Owner killed to the next owner's first chunk, 26 and 27 arms | 349; 410 | 575; 715 | | 781; 797 | 162 | Half a period, an overdue reply and one exchange |
+| The same for a paused owner | 323; 365 | 448; 548 | | 496; 561 | 162 | |
+
+| Cores of 3, in the measured 40 s of seed 1 | Brain machines: p50 | p90 | Highest | Arm machines: p50 | p90 | Highest |
+|---|---|---|---|---|---|---|
+| The product or the arms, user code | 0.14 | 0.22 | 0.31 | 0.22 | 0.29 | 0.33 |
+| Their system calls | 0.10 | 0.17 | 0.22 | 0.30 | 0.35 | 0.39 |
+| The tunnel, the kernel and the sampler | 0.62 | 0.81 | 0.94 | 0.48 | 0.93 | 1.20 |
+| Waiting for the disk | 0.03 | 0.07 | 0.08 | 0.28 | 0.35 | 0.44 |
+| Stolen by the host | 0.14 | 0.67 | 1.33 | 0.18 | 0.64 | 0.99 |
+| Idle | 1.96 | 2.22 | 2.31 | 1.45 | 1.83 | 1.97 |
+| Longest stall, ms | 8 | 27 | 70 | 8 | 27 | 36 |
+
+Seed 2's medians are within 0.1 cores of these. No socket dropped a datagram. A chunk cost the brains 427 and 442 us of CPU time.
+The workers' busy time is missing: the sampler asked for the metrics without TLS, and hid the error. It now does neither.
+
+**The machines mostly wait.** The product takes 8% of a brain machine, and the tunnel more than twice that.
+
+| The last ones | Why |
+|---|---|
+| Slow chunks | More work. A brain's median latency is 68-98 ms in seed 1, and follows its working arms' chunks (correlation 0.85; 0.79), which range from 5,480 to 7,889. Its p99 does not follow its machine's steal time (-0.03; 0.10) |
+| Small frames | A slower machine, but not only. The quarter of the arms with the most late ticks has 7.3 and 7.2 kB at p10. The half without one late tick still has 13.5-15.0 kB, on links without a bottleneck: the robot takes jitter for congestion |
+| Cold start | Waiting for the ledger. The slowest tenth waits 770 and 779 ms for its grant, and 59 and 53 ms for its chunk. Virtual time has the same tail, so it is the protocol |
+| Avoidable fallback | A fault. Of 3,814 and 4,016 ticks, at least 2,490 and 1,520 follow the return of a link. Only 384 and 336 executed ticks have no outage, roaming gap or scene change before them, and 63% of those belong to the quarter with the most late ticks |
+
+So coordination is what to change: how congestion is told from jitter, how evenly tasks fall on brains, the margin before a chunk's start,
+and the admission of boots. Less CPU time for a chunk would gain nothing here.
