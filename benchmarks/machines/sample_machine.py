@@ -14,7 +14,7 @@ import threading
 import time
 import tomllib
 import urllib.request
-from collections import Counter
+from collections import defaultdict
 from pathlib import Path
 
 CPU_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
@@ -61,7 +61,7 @@ def read_brain_counters(config_path: Path, secrets_directory: Path, host: str) -
     scheme = "http" if ipaddress.ip_address(host).is_loopback else "https"
     context = ssl.create_default_context(cafile=secrets_directory / "tls.crt")
     context.check_hostname = False  # Only the cluster's own certificate is trusted.
-    counters: dict[str, float] = Counter()
+    counters: dict[str, float] = defaultdict(float)
     for brain in tomllib.loads(config_path.read_text())["brains"]:
         if brain["api_address"].rpartition(":")[0] != host:
             continue

@@ -7,13 +7,13 @@ The columns are quantiles over the machines, so pass the brains' and the arms' f
 import argparse
 import json
 import tomllib
-from collections import Counter, defaultdict
+from collections import defaultdict
 from pathlib import Path
 
 
 def compute_rates(samples: list[dict[str, float]]) -> dict[str, float]:
     """Returns each counter's increase per second, summed over the processes that have it."""
-    rates: dict[str, float] = Counter()
+    rates: dict[str, float] = defaultdict(float)
     duration_s = samples[-1]["time_s"] - samples[0]["time_s"]
     previous_values: dict[str, float] = {}
     for sample in samples:
