@@ -15,7 +15,7 @@ from typing import Any, Literal, TypeVar
 from urllib.parse import quote, urlencode
 
 from fleetbrain._connection import create_connection, open_connection
-from fleetbrain._responses import is_unsupported_request, read_status
+from fleetbrain._responses import is_unsupported_request, read_detail
 
 TaskState = Literal["queued", "assigned", "started", "in_doubt", "picked", "failed", "cancelled"]
 Resolution = Literal["picked", "queued", "failed"]
@@ -221,7 +221,6 @@ def _encode_json(value: Any) -> bytes:
 
 
 def _encode_task(task: NewTask) -> dict[str, Any]:
-    """Omits the unset fields, some of which brains before 0.3.0 refuse."""
     if isinstance(task.labels, str):
         raise TypeError(f"labels must be a sequence of strings, got the string {task.labels!r}")
     values = vars(task) | {"labels": list(task.labels) or None,
@@ -436,7 +435,8 @@ class Client:
                 open_connection(connection)
                 is_sent = True
                 response, reply = self._send_request(method, target, content, headers, wait_s)
-                status, detail = read_status(response.status, reply)
+                status = response.status
+                detail = read_detail(reply) if status >= 300 else ""
                 if status < 300:
                     value = json.loads(reply)
                     for result in value.get("results", ()) if is_outcome_unknown else ():

@@ -5,7 +5,6 @@
 #include "api/request_input.h"
 #include "api/routes.h"
 #include "ledger/numbering/generation.h"
-#include "ledger/state/ledger_version.h"
 #include "ledger/state/recovery.h"
 #include "ledger/state/responses.h"
 #include "support/common/check.h"
@@ -52,23 +51,19 @@ void write_replica(JsonWriter& writer, BrainId brain_id, const proto::LedgerResp
   const bool has_report = is_ok(response);
   const bool is_absent = response.status() == proto::LedgerResponse::STATUS_NOT_FOUND;
   const std::string_view failure_role = is_absent ? "absent" : "unreachable";
-  const bool is_healthy =
-      report.has_is_healthy()
-          ? report.is_healthy()
-          : report.role() == "leader" || (report.role() == "follower" && report.has_leader_id());
   writer.begin_object()
       .add_number("brain", brain_id.value)
       .add_string("role", has_report ? report.role() : failure_role)
-      .add_boolean("healthy", has_report && is_healthy)
+      .add_boolean("healthy", has_report && report.is_healthy())
       .add_number_or_null("generation", has_report, kTermSeries.get_generation(report.term()))
       .add_number_or_null("term", has_report, kTermSeries.get_offset_in_generation(report.term()))
       .add_number_or_null("last_index", has_report, report.last_index())
       .add_number_or_null("commit_index", has_report, report.commit_index())
       .add_number_or_null("applied_index", has_report, report.applied_index())
       .add_number_or_null("ledger_version", has_report && report.role() != "stopped",
-                          std::max(report.ledger_version(), kLedgerVersion1))
+                          report.ledger_version())
       .add_number_or_null("max_ledger_version", has_report,
-                          std::max(report.max_ledger_version(), kLedgerVersion1))
+                          report.max_ledger_version())
       .add_string_or_null("detail", has_report ? report.detail() : response.error_message());
   write_ids(writer, "quarantined_stores", report.quarantined_stores());
   writer.end_object();
@@ -261,21 +256,8 @@ Result<> change_members(ApiHandler& api, const RouteRequest& request, HttpCallba
   return {};
 }
 
-// Forced recoveries and declarations need `ledger_version` whatever the site's active version is.
-Result<> check_replica_versions(const ReplicaQueryResult& query_result,
-                                std::uint32_t ledger_version) {
-  for (const proto::ReplicaReport* report : query_result.get_reports()) {
-    if (report->max_ledger_version() < ledger_version) {
-      return Error{fmt::format("brain {} does not support ledger_version={}; upgrade it first",
-                               report->brain_id(), ledger_version)};
-    }
-  }
-  return {};
-}
-
 Result<> check_lost_members(const ClusterConfig& config, const ReplicaQueryResult& query_result,
                             const IdList& lost_ids) {
-  RETURN_IF_ERROR(check_replica_versions(query_result, kLedgerVersion2));
   const proto::ReplicaReport* newest = query_result.find_newest_report();
   if (newest == nullptr || newest->last_index() == 0) {
     return Error{"no reachable replica holds data; restore a backup"};
@@ -348,7 +330,6 @@ Result<BrainId> select_survivor(const ReplicaQueryResult& query_result, std::uin
     return Error{fmt::format("generation={} is not the ledger's generation, {}", generation,
                              newest->generation())};
   }
-  RETURN_IF_ERROR(check_replica_versions(query_result, kLedgerVersion3));
   const auto reports = query_result.get_reports();
   const auto survivor = std::ranges::find_if(reports, [&](const proto::ReplicaReport* report) {
     return report->last_index() > 0 && report->generation() == generation &&

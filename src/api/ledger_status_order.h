@@ -5,7 +5,7 @@
 namespace fleetbrain {
 
 // Compares two JSON responses of the ledger routes. If true, `status` is from a leader that was
-// deposed before `other_status`, whichever arrived first. Brains before 0.3.0 report no term.
+// deposed before `other_status`, whichever arrived first.
 inline bool is_earlier_status(const auto& status, const auto& other_status) {
   const auto get_order = [](const auto& response) {
     return std::pair(response.value("generation", 0ULL), response.value("term", 0ULL));

@@ -117,14 +117,7 @@ HttpResponse render_pick_page(const proto::PickPage& page) {
   return make_json_response(200, writer.finish_text());
 }
 
-HttpResponse make_old_leader_response() {
-  return make_problem_response(409, "this request needs release 0.3.0 on the site's leader");
-}
-
 HttpResponse render_event_page(const proto::PickPage& page) {
-  if (!page.is_event_page()) {
-    return make_old_leader_response();
-  }
   JsonWriter writer;
   writer.begin_object().begin_array("events");
   for (const proto::TaskEvent& event : page.events()) {
@@ -134,10 +127,7 @@ HttpResponse render_event_page(const proto::PickPage& page) {
   return make_json_response(200, writer.finish_text());
 }
 
-HttpResponse render_counts(bool has_time_zone, const proto::LedgerResponse& response) {
-  if (has_time_zone && !response.counts().has_local_days()) {
-    return make_old_leader_response();
-  }
+HttpResponse render_counts(const proto::LedgerResponse& response) {
   JsonWriter writer;
   writer.begin_object().begin_array("days");
   for (const proto::DayCounts& counts : response.counts().days()) {
@@ -229,7 +219,7 @@ Result<> read_counts(ApiHandler& api, const RouteRequest& request, HttpCallback 
     encode_time_zone(*time_zone, *call.mutable_read_counts());
   }
   api.call_ledger(request.now, std::move(call), std::move(callback),
-                  std::bind_front(render_counts, zone_name.has_value()));
+                  render_counts);
   return {};
 }
 

@@ -130,17 +130,11 @@ HttpResponse render_robot(const proto::LedgerResponse& response) {
   return make_json_response(200, writer.end_array().end_object().finish_text());
 }
 
-HttpResponse render_robot_page(const proto::ListRobotsRequest& list,
-                               const proto::LedgerResponse& response) {
+HttpResponse render_robot_page(const proto::LedgerResponse& response) {
   const proto::RobotPage& page = response.robot_page();
   JsonWriter writer;
   writer.begin_object().begin_array("robots");
   for (const proto::RobotStatus& robot : page.robots()) {
-    // A leader of release 0.2.0 or earlier ignores these filters.
-    if ((list.requires_quarantine() && !robot.has_quarantine()) ||
-        (list.requires_suspension() && !robot.is_suspended())) {
-      continue;
-    }
     write_robot_fields(writer.begin_object(), robot);
     writer.end_object();
   }
@@ -182,7 +176,7 @@ Result<> list_robots(ApiHandler& api, const RouteRequest& request, HttpCallback 
   if (const auto access_point = find_parameter(request, "access_point")) {
     list.set_access_point(std::string(*access_point));
   }
-  api.call_ledger(request.now, call, std::move(callback), std::bind_front(render_robot_page, list));
+  api.call_ledger(request.now, call, std::move(callback), render_robot_page);
   return {};
 }
 

@@ -31,29 +31,19 @@ std::string_view get_brain_state(const proto::BrainSummary& brain) {
   return brain.report().can_serve() ? "serving" : "not_ready";
 }
 
-struct ServedCounts {
-  std::uint32_t active_count = 0;
-  std::uint32_t idle_count = 0;
-};
-
-// Before release 0.3.0, active_robot_count includes shed robots. Idle ones are shed first.
-ServedCounts count_served_robots(const proto::LoadReport& report) {
-  const std::uint32_t served_count =
-      report.robot_count() - std::min(report.shed_robot_count(), report.robot_count());
-  const std::uint32_t active_count = std::min(report.active_robot_count(), served_count);
-  return {active_count, served_count - active_count};
+std::uint32_t count_idle_robots(const proto::LoadReport& report) {
+  return report.robot_count() - report.shed_robot_count() - report.active_robot_count();
 }
 
 void write_brain(JsonWriter& writer, const proto::BrainSummary& brain) {
   const proto::LoadReport& report = brain.report();
-  const ServedCounts counts = count_served_robots(report);
   writer.begin_object()
       .add_number("id", report.brain_id())
       .add_string("state", get_brain_state(brain))
       .add_number("robots", report.robot_count())
       .add_number("site_robots", report.site_robot_count())
-      .add_number("active_robots", counts.active_count)
-      .add_number("idle_robots", counts.idle_count)
+      .add_number("active_robots", report.active_robot_count())
+      .add_number("idle_robots", count_idle_robots(report))
       .add_number("held_robots", report.held_robot_count())
       .add_number("shed_robots", report.shed_robot_count())
       .add_number("demand_hz", report.demand_hz())
@@ -77,9 +67,8 @@ void write_site_rate(JsonWriter& writer, const proto::SiteStatus& status, bool i
   for (const proto::BrainSummary& brain : status.brains()) {
     if (const proto::LoadReport& report = brain.report();
         !brain.is_lost() && report.robot_count() > 0) {
-      const ServedCounts counts = count_served_robots(report);
       const double count =
-          static_cast<double>(is_active ? counts.active_count : counts.idle_count) *
+          static_cast<double>(is_active ? report.active_robot_count() : count_idle_robots(report)) *
           report.site_robot_count() / report.robot_count();
       robot_count += count;
       rate_sum_hz += count * (is_active ? report.rate_hz() : report.idle_rate_hz());

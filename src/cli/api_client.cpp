@@ -57,21 +57,18 @@ Result<Json> parse_body(const Result<HttpResponse>& response) {
   return parse_response_json(response->body);
 }
 
-// The response to a bulk resolution, a bootstrap or a declaration has a status of 2xx even if an
-// entry must be sent again, or to another brain. That is equivalent to 503.
+// The response to a bootstrap or a declaration has a status of 2xx even if it must be sent to a
+// replica again. That is equivalent to 503.
 Result<HttpResponse> require_complete_write(const HttpRequest& request,
                                             Result<HttpResponse> response) {
   if (!response || request.method != "POST" || request.target.ends_with("/tasks")) {
     return response;
   }
   const Json body = Json::parse(response->body, nullptr, /*allow_exceptions=*/false);
-  for (const std::string_view key : {"results", "replicas"}) {
-    for (const Json& entry : body.contains(key) ? body.at(key) : Json::array()) {
-      const std::string detail = format_cell(entry.value("detail", Json()));
-      if (key == "results" ? entry.at("status") == 503
-                           : detail.find("; send it ") != std::string::npos) {
-        return Error{detail, 503};
-      }
+  for (const Json& entry : body.contains("replicas") ? body.at("replicas") : Json::array()) {
+    if (const std::string detail = format_cell(entry.value("detail", Json()));
+        detail.ends_with("; send it again")) {
+      return Error{detail, 503};
     }
   }
   return response;
@@ -79,12 +76,8 @@ Result<HttpResponse> require_complete_write(const HttpRequest& request,
 
 bool is_refusal(const Error& error) { return error.code >= 300 && error.code < 500; }
 
-// True if the brain's release lacks the path, a parameter, a field or a cursor's suffix. Every
-// release has these texts.
+// True if the brain's release lacks the path, a parameter or a field.
 bool is_unsupported_request(const Error& error) {
-  if (error.code == 400 && error.message.starts_with("after must be 0, end or a cursor")) {
-    return error.message.find('.') != std::string::npos;
-  }
   return (error.code == 404 && error.message.starts_with("path ")) ||
          (error.code == 400 && (error.message.starts_with("unknown parameter ") ||
                                 error.message.starts_with("unknown field ")));

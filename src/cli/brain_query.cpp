@@ -47,13 +47,6 @@ std::string format_down_ledgers(const Json& rows, const Json& brain_id) {
 
 }  // namespace
 
-bool is_healthy_replica(const Json& replica) {
-  // Before release 0.4.0, a brain reports only the role.
-  const Json& role = replica.at("role");
-  return replica.value("healthy",
-                       role == "leader" || (role == "follower" && !replica.at("leader").is_null()));
-}
-
 Result<Json> query_brains(const GlobalOptions& options, const ConfigFile& config) {
   const auto client = ApiClient::create_client(options, config);
   RETURN_IF_ERROR(client);

@@ -9,7 +9,4 @@ namespace fleetbrain {
 // Fails if every brain that answers refuses the token.
 Result<Json> query_brains(const GlobalOptions& options, const ConfigFile& config);
 
-// `replica` is an entry of a brain's `replicas`.
-bool is_healthy_replica(const Json& replica);
-
 }  // namespace fleetbrain

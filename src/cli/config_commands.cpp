@@ -107,9 +107,6 @@ Result<FileDigests> load_local_digests(const ConfigFile& config) {
 // there, the first brain's digest is added.
 Result<> check_reload(const Result<Json>& status, FileDigests& expected_digests) {
   RETURN_IF_ERROR(status);
-  if (!status->contains("digests")) {
-    return Error{"it has reloaded, but its build cannot confirm the files; upgrade it"};
-  }
   std::vector<std::string> file_names;
   for (const auto& [file_name, digest] : status->at("digests").get<FileDigests>()) {
     if (expected_digests.try_emplace(file_name, digest).first->second != digest) {

@@ -41,7 +41,7 @@ class SnapshotDownload {
                    std::to_string(response->body.size())};
     }
     brain_id_ = reply.report().brain_id();
-    ledger_version_ = std::max(reply.report().ledger_version(), kLedgerVersion1);
+    ledger_version_ = reply.report().ledger_version();
     proto::SnapshotChunk& chunk = *reply.mutable_snapshot_chunk();
     const raft::LogPosition position = raft::decode_position(chunk.metadata().position());
     position_ = next_key_.empty() ? position : position_;
@@ -80,7 +80,7 @@ Result<proto::BackupHeader> make_backup_header(ApiClient& client, const std::str
   return Error{fmt::format("site \"{}\" does not exist", site_name)};
 }
 
-// The backup is valid even if the site has no quorum, or its brains are of an earlier release.
+// The backup is valid even if the site has no quorum.
 void record_backup(GlobalOptions options, const std::string& site_name) {
   options.timeout_s = std::min(options.timeout_s, 3.0);
   if (const auto result = post_json(options, get_site_path(site_name) + "/ledger/backups");
@@ -250,7 +250,7 @@ Result<> run_ledger_backup(const GlobalOptions& options, const LedgerArguments& 
   RETURN_IF_ERROR(chunk);
   // An older build restores the file exactly if it supports the state.
   header->set_format_version(download.get_ledger_version());
-  header->set_is_compressed(download.get_ledger_version() >= kLedgerVersion3);
+  header->set_is_compressed(true);
   auto writer = BackupWriter::create_file(arguments.backup_path, *header);
   RETURN_IF_ERROR(writer);
   std::uint64_t byte_count = 0;

@@ -52,11 +52,10 @@ bool may_vote(const SiteConfig* site, const SiteReplicas& replicas, BrainId brai
          });
 }
 
-// A brain before release 0.4.0 neither probes nor reports its links, so they are assumed to work.
 bool has_link(const SiteReplicas& replicas, std::uint32_t first_id, std::uint32_t second_id) {
   const Json& first_ids = replicas.at(first_id).at("connected_members");
   const Json& second_ids = replicas.at(second_id).at("connected_members");
-  return first_id == second_id || first_ids.is_null() || second_ids.is_null() ||
+  return first_id == second_id ||
          (std::count(first_ids.begin(), first_ids.end(), second_id) > 0 &&
           std::count(second_ids.begin(), second_ids.end(), first_id) > 0);
 }
@@ -107,7 +106,7 @@ Result<> check_quorum(const RestartCheckArguments& arguments, const SiteReplicas
     const auto entry = replicas.find(member_id);
     // A leader that needs every member is stalled by the very replica that is to be repaired.
     return entry != replicas.end() && !entry->second.at("stopping") &&
-           (is_healthy_replica(entry->second) ||
+           (entry->second.value("healthy", false) ||
             (quorum_count == member_count && entry->second.at("role") == "leader"));
   };
   std::vector<std::uint32_t> working_ids;

@@ -101,8 +101,8 @@ Result<Json> enroll_robot(const Enrollment& enrollment, ApiClient& client, std::
 // Fails if the brains' digests of cluster.key do not show that they accept `secrets.active`.
 Result<> check_active_secret(ApiClient& client, const ConfigFile& config,
                              const ClusterSecrets& secrets) {
-  // During a rotation, the brains can be at an adjacent step. An earlier release has no digest.
-  std::set<std::string> digests = {"", compute_secrets_digest(secrets)};
+  // During a rotation, the brains can be at an adjacent step.
+  std::set<std::string> digests = {compute_secrets_digest(secrets)};
   if (secrets.secondary) {
     ClusterSecrets adjacent = secrets;
     adjacent.secondary.reset();

@@ -36,7 +36,7 @@ Result<> check_loaded_secrets(const Rotation& rotation) {
     if (digests.value(std::string(kClusterSecretFileName), "") !=
         compute_secrets_digest(rotation.secrets)) {
       return Error{
-          fmt::format("brain {} has not loaded this cluster.key, or runs an earlier release; "
+          fmt::format("brain {} has not loaded this cluster.key; "
                       "distribute the file and restart the brain first",
                       brains[index].id.value)};
     }

@@ -40,12 +40,8 @@ Json summarize_pool(const Json& brains) {
   for (const Json& brain : brains) {
     Json& count = states[brain.at("state").get<std::string>()];
     count = count.get<int>() + 1;
-    // Before release 0.3.0, a brain has no idle_robots, and its active_robots includes shed ones.
-    const int served_count = brain.value("robots", 0) - brain.value("shed_robots", 0);
-    const int brain_active_count =
-        std::min(brain.value("active_robots", served_count), served_count);
-    active_count += brain_active_count;
-    idle_count += served_count - brain_active_count;
+    active_count += brain.value("active_robots", 0);
+    idle_count += brain.value("idle_robots", 0);
     shed_count += brain.value("shed_robots", 0);
     demand_hz += brain.value("load", 0.0) * brain.value("capacity_hz", 0.0);
     capacity_hz += brain.value("draining", true) ? 0 : brain.value("capacity_hz", 0.0);
@@ -70,7 +66,7 @@ Json summarize_ledger(const SiteConfig& site, const Json& brains) {
       if (replica.at("site") != site.name) {
         continue;
       }
-      health_by_brain[BrainId{brain.at("id").get<std::uint32_t>()}] = is_healthy_replica(replica);
+      health_by_brain[BrainId{brain.at("id").get<std::uint32_t>()}] = replica.value("healthy", false);
       const GenerationAndTerm term{replica.value("generation", 0U), replica.at("term")};
       if (replica.at("role") == "leader" && term >= leader_term) {
         leader_id = brain.at("id");
@@ -79,7 +75,7 @@ Json summarize_ledger(const SiteConfig& site, const Json& brains) {
         for (const Json& member_id : replica.at("members")) {
           member_ids.push_back(BrainId{member_id.get<std::uint32_t>()});
         }
-        problem = is_healthy_replica(replica) ? "" : format_cell(replica.at("detail"));
+        problem = replica.value("healthy", false) ? "" : format_cell(replica.at("detail"));
       }
     }
   }

@@ -75,7 +75,6 @@ Result<> submit_one_task(const GlobalOptions& options, const TaskArguments& argu
                {"robot", arguments.robot < 0 ? Json() : Json(arguments.robot)},
                {"priority", arguments.priority},
                {"payload", *payload}};
-  // Brains before 0.3.0 refuse the remaining fields, even if they are null.
   if (!arguments.labels.empty()) {
     task["labels"] = arguments.labels;
   }

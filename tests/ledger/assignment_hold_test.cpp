@@ -123,11 +123,6 @@ TEST_F(AssignmentHoldTest, OlderSdkCannotReport) {
   robot.sdk_version.clear();
   robot.boot_robot();
   robot.send_sync();
-  EXPECT_EQ(get_robot(1).sdk_version(), "0.1.0");
-  robot.boot_robot();
-  robot.state.mutable_known_position();
-  robot.send_sync();
-  EXPECT_EQ(get_robot(1).sdk_version(), "0.2.0");
   expect_refusal(1, UnreportedRobot::REASON_OLD_SDK);
   EXPECT_EQ(site.resume_site({1}).status(), LedgerResponse::STATUS_OK);
   EXPECT_EQ(robot.take_task().task_id(), "a");

@@ -132,13 +132,6 @@ def test_refused_entry_after_unknown_outcome_is_not_definite() -> None:
             assert client.submit_tasks([NewTask("a")])[0].status == 429
 
 
-def test_entry_that_an_old_brain_cannot_forward_is_sent_again() -> None:
-    replies = iter([(200, {"results": [{"id": "a", "status": status}]}) for status in (503, 200)])
-    task = make_dataclass("Task", ["id", "attempt"])("a", 1)
-    with start_server(lambda _: next(replies)) as url, Client(url, "token", "north") as client:
-        assert client.resolve_tasks([(task, "picked")])[0].status == 200
-
-
 def accept_tasks(body: bytes) -> Reply:
     return 200, {"results": [{"id": task["id"], "status": 201}
                              for task in json.loads(body)["tasks"]]}

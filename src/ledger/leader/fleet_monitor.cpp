@@ -178,12 +178,6 @@ void FleetMonitor::sample_fleet(BrainTime now) {
   }
 }
 
-std::optional<float> FleetMonitor::get_mean_congestion_level(const proto::SyncRequest& sync) const {
-  const auto entry = access_points_.find(sync.access_point());
-  return entry != access_points_.end() ? entry->second.link.get_mean_congestion_level()
-                                       : std::nullopt;
-}
-
 proto::SiteStatus FleetMonitor::get_site_status(BrainTime now, std::size_t sample_count) const {
   const proto::SiteRecord& record = context_.state.get_history().get_record();
   proto::SiteStatus status;

@@ -37,9 +37,6 @@ class FleetMonitor {
   // Counts the robots by mode. Call it about once a second; get_site_status reads the result.
   void sample_fleet(BrainTime now);
 
-  // As SyncReply.mean_congestion_level.
-  [[nodiscard]] std::optional<float> get_mean_congestion_level(
-      const proto::SyncRequest& sync) const;
   [[nodiscard]] proto::SiteStatus get_site_status(BrainTime now, std::size_t sample_count) const;
   [[nodiscard]] proto::LedgerResponse get_robot_status(BrainTime now, RobotId robot_id) const;
   [[nodiscard]] proto::RobotPage list_robots(BrainTime now,

@@ -4,12 +4,6 @@
 #include <cmath>
 
 namespace fleetbrain {
-namespace {
-
-// Above the level of any correct robot. Bounds the effect of a faulty one on the mean.
-constexpr float kMaxReportedLevel = 16;
-
-}  // namespace
 
 void LinkSummary::add_report(const proto::LinkReport& report) {
   const int degradation = std::clamp<int>(report.degradation(), 0, proto::LinkDegradation_MAX);
@@ -24,11 +18,6 @@ void LinkSummary::add_report(const proto::LinkReport& report) {
     ++sized_report_count_;
     nominal_bytes_sum_ += nominal_bytes;
     active_bytes_sum_ += nominal_bytes * (100 - size_reduction_percent) / 100;
-  }
-  // The comparison is false for NaN.
-  if (degradation != proto::LINK_DEGRADATION_NONE && report.congestion_level() > 0) {
-    ++level_count_;
-    level_sum_ += std::min(report.congestion_level(), kMaxReportedLevel);
   }
 }
 
@@ -49,7 +38,6 @@ std::optional<proto::AccessPointLink> LinkSummary::get_status() const {
   status.set_queueing_delay_ms(compute_mean(queueing_delay_sum_us_) / 1000);
   status.set_active_rate_fraction(1 - compute_mean(rate_reduction_sum_percent_) / 100);
   status.set_active_size_fraction(1 - compute_mean(size_reduction_sum_percent_) / 100);
-  status.set_congestion_level(get_mean_congestion_level().value_or(0));
   if (sized_report_count_ > 0) {
     status.set_nominal_observation_bytes(
         static_cast<std::uint32_t>(nominal_bytes_sum_ / sized_report_count_));
@@ -57,11 +45,6 @@ std::optional<proto::AccessPointLink> LinkSummary::get_status() const {
         static_cast<std::uint32_t>(active_bytes_sum_ / sized_report_count_));
   }
   return status;
-}
-
-std::optional<float> LinkSummary::get_mean_congestion_level() const {
-  return level_count_ > 0 ? std::optional(static_cast<float>(level_sum_ / level_count_))
-                          : std::nullopt;
 }
 
 }  // namespace fleetbrain

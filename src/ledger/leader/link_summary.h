@@ -15,8 +15,6 @@ class LinkSummary {
 
   // Absent without a report.
   [[nodiscard]] std::optional<proto::AccessPointLink> get_status() const;
-  // Of the robots that have given up airtime; absent if none has.
-  [[nodiscard]] std::optional<float> get_mean_congestion_level() const;
 
  private:
   std::array<std::uint32_t, proto::LinkDegradation_ARRAYSIZE> degradation_counts_{};
@@ -28,8 +26,6 @@ class LinkSummary {
   std::uint32_t sized_report_count_ = 0;  // Those with nominal_observation_bytes.
   std::uint64_t nominal_bytes_sum_ = 0;
   std::uint64_t active_bytes_sum_ = 0;
-  std::uint32_t level_count_ = 0;  // Only robots of release 0.2.0 report a level, and use the mean.
-  double level_sum_ = 0;
 };
 
 }  // namespace fleetbrain

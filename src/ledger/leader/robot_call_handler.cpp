@@ -69,16 +69,14 @@ bool is_cloud(const proto::SyncRequest& sync) {
   return sync.control_state() == proto::SyncRequest::CONTROL_STATE_CLOUD;
 }
 
-// A robot that states no activity cannot regain cloud control by becoming active.
 bool can_wake_up(const proto::SyncRequest& sync) {
-  return sync.go_local_reason() == proto::GoLocal::REASON_SHED && !sync.has_current_attempt() &&
-         sync.activity() != proto::ACTIVITY_UNSPECIFIED;
+  return sync.go_local_reason() == proto::GoLocal::REASON_SHED && !sync.has_current_attempt();
 }
 
 bool has_change(const proto::RobotOperation& operation) {
   return !operation.outcomes().empty() || operation.has_lease_change() ||
          operation.has_started_attempt() || operation.has_release() || operation.claims_task() ||
-         operation.has_report() || !operation.sdk_version().empty() || !operation.labels().empty();
+         operation.has_report() || !operation.labels().empty();
 }
 
 }  // namespace
@@ -374,9 +372,6 @@ LedgerResponse RobotCallHandler::make_sync_response(const proto::RobotCall& call
     return response;
   }
   add_grants(context_, robot_id, sync, reply);
-  if (const std::optional<float> level = monitor_.get_mean_congestion_level(sync)) {
-    reply.set_mean_congestion_level(*level);
-  }
   reply.set_move_to_standby(advice.moves_to_standby);
   reply.set_has_waiting_task(advice.has_waiting_task);
   const proto::Task* task = context_.state.get_tasks().find_robot_task(robot_id);

@@ -6,15 +6,6 @@
 namespace fleetbrain {
 namespace {
 
-// The released SDKs that state no version, and whose journals do not record every permit.
-constexpr std::string_view kFirstSdkVersion = "0.1.0";
-constexpr std::string_view kSecondSdkVersion = "0.2.0";
-
-bool has_stated_sdk_version(const proto::RobotRecord& robot) {
-  return !robot.sdk_version().empty() && robot.sdk_version() != kFirstSdkVersion &&
-         robot.sdk_version() != kSecondSdkVersion;
-}
-
 // Whether the journal has recorded every permit that the ledger may lack.
 bool covers_erased_permits(const proto::SiteRecord& site, const proto::RobotRecord& robot,
                            const proto::JournalCoverage& coverage) {
@@ -108,7 +99,7 @@ void add_report_progress(const SiteState& state, const proto::RobotCall& call,
                          proto::SyncReply& reply) {
   const proto::SyncRequest& sync = call.sync_request();
   const proto::RobotRecord& robot = state.get_robots().get_robot(RobotId{call.robot_id()});
-  reply.set_is_report_saved(sync.has_coverage() && has_stated_sdk_version(robot) &&
+  reply.set_is_report_saved(sync.has_coverage() && !robot.sdk_version().empty() &&
                             robot.report().generation() == state.get_generation());
   const proto::SiteRecord& record = state.get_history().get_record();
   reply.mutable_position()->set_generation(record.generation());
@@ -142,10 +133,6 @@ bool plan_report(const LeaderContext& context, const proto::SyncRequest& sync,
   if (context.commands.get_ledger_version() < kLedgerVersion3) {
     return has_reported;
   }
-  if (robot.sdk_version().empty() && !sync.has_coverage()) {
-    operation.set_sdk_version(
-        std::string(sync.has_known_position() ? kSecondSdkVersion : kFirstSdkVersion));
-  }
   if (robot.labels().empty() && !sync.labels().empty()) {
     operation.set_labels(sync.labels());
   }
@@ -170,9 +157,7 @@ bool plan_report(const LeaderContext& context, const proto::SyncRequest& sync,
                                                  : proto::UnreportedRobot::REASON_OLD_SDK);
     }
   }
-  // The SDK of 0.2.0 never reports to an earlier generation than its journal's.
-  const bool cannot_report = !sync.has_coverage() && sync.saved_generation() > site.generation();
-  return (has_reported || cannot_report) && !site.has_hold();
+  return has_reported && !site.has_hold();
 }
 
 std::optional<std::uint32_t> find_later_generation(const LeaderContext& context,

@@ -84,15 +84,6 @@ void PoolView::record_report(BrainTime now, const proto::LoadReport& report) {
   }
   brain.report = report;
   brain.report_time = now;
-  // During an upgrade, a brain of release 0.1.0 serves every robot at rate_hz_.
-  if (report.min_rate_hz() <= 0) {
-    brain.report->set_active_robot_count(report.robot_count());
-    brain.report->set_idle_rate_hz(report.rate_hz());
-    brain.report->set_demand_hz(static_cast<float>(report.robot_count() * rate_hz_));
-    brain.report->set_site_demand_hz(static_cast<float>(report.site_robot_count() * rate_hz_));
-    brain.report->set_other_site_demand_hz(
-        static_cast<float>(report.other_site_robot_count() * robot_demand_hz_));
-  }
   refresh_brain(now, brain);
 }
 

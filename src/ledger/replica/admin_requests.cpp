@@ -89,9 +89,6 @@ Result<> execute_on_replica(BrainTime now, const NodeContext& context, Replica& 
   if (request.has_read_snapshot()) {
     *reply.mutable_snapshot_chunk() =
         replica.get_snapshot_sender().read_chunk(now, request.read_snapshot());
-    if (replica.get_ledger_version() >= kLedgerVersion3) {
-      reply.mutable_snapshot_chunk()->mutable_records()->insert(0, kBackupRecordsPrefix);
-    }
     return {};
   }
   return Error{"the replica does not know this type of request"};

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "ledger/replica/admin_requests.h"
-#include "ledger/replica/old_forwarder.h"
 #include "ledger/replica/replica_supervisor.h"
 #include "ledger/replica/router.h"
 #include "ledger/replica/transit_monitor.h"
@@ -89,6 +88,9 @@ class LedgerNode::Implementation {
                       kPeerFormatVersion));
     }
     context_.peer_versions.record_version(now, sender_id, message.max_ledger_version());
+    if (const Result<> support = context_.peer_versions.check_support(now, sender_id); !support) {
+      return report_version_mismatch(now, sender_id, {}, support.error().message);
+    }
     router_.record_message(sender_id, message.next_message_bytes() > 0);
     if (const std::optional<Duration> silence =
             transit_monitor_.handle_message(now, sender_id, message, context_.outbox)) {
@@ -281,7 +283,7 @@ class LedgerNode::Implementation {
     }
     if (supervisor != nullptr) {
       supervisor->access_replica(now, [&](Replica& replica) {
-        // Without replies it gets no entry or snapshot, on which a version 1 build would abort.
+        // Without replies it gets no entry or snapshot that it cannot apply.
         const Result<> support =
             context_.peer_versions.check_support(now, sender_id, replica.get_ledger_version());
         if (!support) {
@@ -323,31 +325,22 @@ class LedgerNode::Implementation {
   void handle_forwarded_request(BrainTime now, BrainId sender_id, SiteId site_id,
                                 proto::ForwardedRequest& forwarded) {
     proto::LedgerRequest& request = *forwarded.mutable_request();
-    set_action_id(request, forwarded.request_id());
-    const std::uint32_t version =
-        context_.peer_versions.find_version(now, sender_id).value_or(kLedgerVersion1);
     const ReplicaSupervisor* supervisor = find_supervisor(site_id);
     const auto position = supervisor != nullptr ? supervisor->find_commit_position() : std::nullopt;
     LedgerCallback callback = [this, sender_id, site_id, position,
-                               request_id = forwarded.request_id(), version,
-                               is_repeatable = is_repeatable_write(request)](
+                               request_id = forwarded.request_id()](
                                   BrainTime /*now*/, proto::LedgerResponse response) {
-      if (auto adapted =
-              adapt_forwarded_response(sender_id, version, is_repeatable, std::move(response))) {
-        proto::ForwardedResponse& reply =
-            *context_.outbox.add_item(sender_id, site_id).mutable_forwarded_response();
-        reply.set_request_id(request_id);
-        *reply.mutable_response() = std::move(*adapted);
-        if (position) {
-          raft::encode_position(*position, *reply.mutable_commit_position());
-        }
+      proto::ForwardedResponse& reply =
+          *context_.outbox.add_item(sender_id, site_id).mutable_forwarded_response();
+      reply.set_request_id(request_id);
+      *reply.mutable_response() = std::move(response);
+      if (position) {
+        raft::encode_position(*position, *reply.mutable_commit_position());
       }
     };
-    if (auto refusal = check_forwarded_write(sender_id, version, request)) {
-      callback(now, std::move(*refusal));
-    } else if (!is_client_write(request) ||
-               received_writes_.admit_write({sender_id, forwarded.request_id()},
-                                            is_repeatable_write(request), callback)) {
+    if (!is_client_write(request) ||
+        received_writes_.admit_write({sender_id, forwarded.request_id()},
+                                     is_repeatable_write(request), callback)) {
       admit_request(now, sender_id, request, std::move(callback));
     }
   }

@@ -2,15 +2,13 @@
 
 #include <fmt/core.h>
 
-#include "ledger/state/ledger_version.h"
 #include "raft/types.h"
 
 namespace fleetbrain {
 
 void PeerVersions::record_version(BrainTime now, BrainId peer_id,
                                   std::uint32_t max_ledger_version) {
-  // A build that supports only version 1 does not set the field.
-  advertisements_[peer_id] = {now, std::max(max_ledger_version, kLedgerVersion1)};
+  advertisements_[peer_id] = {now, max_ledger_version};
 }
 
 std::optional<std::uint32_t> PeerVersions::find_version(BrainTime now, BrainId peer_id) const {
@@ -24,7 +22,12 @@ std::optional<std::uint32_t> PeerVersions::find_version(BrainTime now, BrainId p
 
 Result<> PeerVersions::check_support(BrainTime now, BrainId peer_id,
                                      std::uint32_t ledger_version) const {
-  const std::uint32_t peer_version = find_version(now, peer_id).value_or(ledger_version);
+  const std::uint32_t peer_version = find_version(now, peer_id).value_or(UINT32_MAX);
+  if (peer_version < kMinPeerLedgerVersion) {
+    return Error{fmt::format(
+        "brain {} runs a release before 0.4.0, which cannot work with this one; upgrade that brain",
+        peer_id.value)};
+  }
   if (peer_version < ledger_version) {
     return Error{fmt::format(
         "the site has ledger_version={}, and brain {} supports up to {}; upgrade that brain",

@@ -289,6 +289,8 @@ void ReplicaStore::initialize_group(const raft::StoredState& state, bool uses_st
 bool visit_records(
     std::string_view records,
     const std::function<void(std::string_view key, std::string_view value)>& visitor) {
+  // In the backups of releases 0.3.0 and 0.4.0. It is no possible key size.
+  constexpr std::string_view kBackupRecordsPrefix = "\xff\xff\xff\xff";
   if (records.starts_with(kBackupRecordsPrefix)) {
     records.remove_prefix(kBackupRecordsPrefix.size());
   }

@@ -86,9 +86,6 @@ class ReplicaStore : public raft::LogReader, public StateStore {
   absl::btree_map<std::string, std::optional<std::string>, std::less<>> changes_;
 };
 
-// Precedes the records of a backup from ledger version 3 on. The CLI of release 0.1.0 labels every
-// backup as version 1; earlier releases read this as an impossible key size, and refuse to restore.
-inline constexpr std::string_view kBackupRecordsPrefix = "\xff\xff\xff\xff";
 
 // Calls `visitor` with each pair of SnapshotChunk.records. Returns false if they are malformed.
 [[nodiscard]] bool visit_records(

@@ -198,8 +198,7 @@ void Router::handle_response(BrainTime now, BrainId sender_id, std::uint64_t req
   // To a client a refusal means that nothing has changed, but another copy may take effect. Only
   // a refusal in the log, which has STATUS_OK, shows that no earlier copy has.
   if (pending.copy_count > 1 && is_client_write(*pending.request) && has_refusal(response) &&
-      (!is_ok(response) || pending.has_changed_leader ||
-       context_.peer_versions.find_version(now, sender_id) < kLedgerVersion4)) {
+      (!is_ok(response) || pending.has_changed_leader)) {
     response = make_error_response(Response::STATUS_UNAVAILABLE,
                                    "an earlier copy of the request has an unknown outcome");
   }
@@ -384,6 +383,11 @@ void Router::expire_request(BrainTime now, std::uint64_t request_id,
   std::string message = receiver_id
                             ? fmt::format("brain {} did not answer in time", receiver_id->value)
                             : "no leader of the site's ledger answered in time";
+  if (const Result<> support =
+          context_.peer_versions.check_support(now, receiver_id.value_or(context_.brain_id));
+      !support) {
+    message = support.error().message;
+  }
   complete_request(now, request_id,
                    make_error_response(Response::STATUS_UNAVAILABLE, std::move(message)));
 }

@@ -40,10 +40,10 @@ std::uint32_t ServiceHost::get_common_ledger_version(BrainTime now) const {
   for (const raft::MemberStatus& member : raft_.get_status(now).members) {
     if (member.id != context_.brain_id) {
       version = std::min(
-          version, context_.peer_versions.find_version(now, member.id).value_or(kLedgerVersion1));
+          version, context_.peer_versions.find_version(now, member.id).value_or(0));
     }
   }
-  return version;
+  return std::max(version, kMinPeerLedgerVersion);
 }
 
 void ServiceHost::send_prompt(BrainId brain_id, const proto::RobotPrompt& prompt) {
@@ -57,11 +57,8 @@ void ServiceHost::send_prompt(BrainId brain_id, const proto::RobotPrompt& prompt
   }
 }
 
-// A leader that supports only ledger version 1 resets the count with each change.
 std::uint64_t ServiceHost::get_voter_change_count() const {
-  return service_.get_ledger_version() >= kLedgerVersion2
-             ? raft_.get_committed_membership().voter_change_count
-             : 0;
+  return raft_.get_committed_membership().voter_change_count;
 }
 
 // The generation is a time of another brain's clock, which may have been fast. The quorum's start

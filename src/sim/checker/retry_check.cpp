@@ -209,10 +209,6 @@ class RetryCheck {
 
 void check_retries(const RunContext& context, std::uint32_t site, const SiteEvents& events,
                    Totals& totals) {
-  // Ledger version 1 has no retry policy.
-  if (context.scenario->virtual_time.outdated_brain_count > 0) {
-    return;
-  }
   RetryCheck check(context, site, events, totals);
   for (const auto& [task_id, task] : events.tasks) {
     check.check_limit_and_backoff(task);

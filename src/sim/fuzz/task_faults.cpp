@@ -7,8 +7,7 @@ namespace fleetbrain::sim {
 void draw_task_faults(ScenarioDraft& draft) {
   using enum TaskDefect;
   Scenario& scenario = draft.get_scenario();
-  // Ledger version 1 retries a bad task for ever.
-  if (!draft.draw_bernoulli(0.25) || scenario.virtual_time.outdated_brain_count > 0) {
+  if (!draft.draw_bernoulli(0.25)) {
     return;
   }
   // The choice of the robot for a retry is judged only in runs without other faults.
@@ -38,10 +37,6 @@ void draw_task_faults(ScenarioDraft& draft) {
 
 void draw_task_features(ScenarioDraft& draft) {
   Scenario& scenario = draft.get_scenario();
-  // All of them need ledger version 3.
-  if (scenario.virtual_time.outdated_brain_count > 0) {
-    return;
-  }
   scenario.tasks.zone_count = draft.draw_choice({0U, 0U, 0U, 2U, 3U});
   scenario.tasks.follows_events = draft.draw_bernoulli(0.6);
   scenario.virtual_time.retries_failed_tasks = draft.draw_bernoulli(0.4);

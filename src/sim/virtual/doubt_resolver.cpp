@@ -5,17 +5,6 @@
 namespace fleetbrain::sim {
 namespace {
 
-// From the end of the measured time; longer than any permit of the fuzzer.
-constexpr Duration kRequeueTimeout = 60s;
-
-// Ledger version 1 stores no permit duration, so the requeue of such an attempt waits for the
-// longest possible one. The documented alternative is to resolve the task as failed.
-bool has_requeue_timed_out(const OperatorContext& context) {
-  const Scenario& scenario = context.scenario;
-  return scenario.virtual_time.outdated_brain_count > 0 &&
-         context.get_time() > scenario.warmup + scenario.duration + kRequeueTimeout;
-}
-
 ProcedureStep resolve_task(OperatorContext& context, std::uint32_t site,
                            const nlohmann::json& task) {
   const auto event = std::make_shared<ResolveEvent>(
@@ -47,8 +36,7 @@ ProcedureStep resolve_task(OperatorContext& context, std::uint32_t site,
         }
         // A task whose payload a restore has erased can be requeued only by its submitter.
         *is_abandoned =
-            (response.status == 429 && has_requeue_timed_out(context)) ||
-            (response.status == 409 && response.body.find("submit it again") != std::string::npos);
+            response.status == 409 && response.body.find("submit it again") != std::string::npos;
         return !*is_abandoned;
       });
 }

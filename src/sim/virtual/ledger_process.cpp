@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "ledger/replica/peer_versions.h"
 #include "ledger/state/recovery.h"
 #include "sim/virtual/ledger_shard.h"
 #include "sim/world/random_streams.h"
@@ -16,7 +17,7 @@ LedgerOptions make_options(const VirtualContext& context, std::uint32_t brain) {
   // Simulated links between brains have no rate limit, and do not keep the order of messages.
   LedgerOptions options{.max_unannounced_message_bytes = SIZE_MAX};
   if (brain < settings.outdated_brain_count && !context.upgraded_brains.contains(brain)) {
-    options.max_ledger_version = kLedgerVersion1;
+    options.max_ledger_version = kMinPeerLedgerVersion;
   }
   if (settings.compaction_entry_count > 0) {
     options.compaction_entry_count = settings.compaction_entry_count;

@@ -128,8 +128,7 @@ class Project:
             str(self.directory / "examples/toy_arm"),
         ]
         require_condition(
-            (self.binary_directory / "fleetbrain").is_file(),
-            f"{self.binary_directory / 'fleetbrain'} does not exist",
+            Path(self.python_path[0]).is_dir(), f"{self.python_path[0]} does not exist"
         )
 
     def create_environment(self):
@@ -146,11 +145,10 @@ class Project:
         }
 
 
-def get_released_project():
-    require_condition(
-        len(sys.argv) == 3, f"usage: {sys.argv[0]} PROJECT_DIRECTORY OLD_RELEASE_DIRECTORY"
-    )
-    return Project(sys.argv[2])
+def get_released_project(version):
+    """Returns a release that scripts/test_upgrade.sh has built."""
+    directory = os.environ.get("FLEETBRAIN_RELEASES_DIRECTORY")
+    return Project(Path(directory or PROJECT.directory / "build/released") / version)
 
 
 def reserve_ports():

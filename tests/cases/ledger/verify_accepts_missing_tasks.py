@@ -1,42 +1,16 @@
 """`ledger backup verify` exits with 1 if tasks are missing (docs/ledger_operations.md).
 
-Release 0.3.0 opens a store whose manifest has lost its last 32 bytes, and drops a table file with
-10 submissions and 15 cancellations. This build then serves the store, and verifies its backup.
-CASE_CONTROL=1 leaves the cancellations out.
+Release 0.3.0 has opened a store whose manifest had lost its last 32 bytes, and dropped a table file
+with 10 submissions and 15 cancellations. This build serves that store, and verifies its backup.
 """
 
-from case_harness import (
-    IS_CONTROL,
-    PROJECT,
-    Project,
-    finish_case,
-    get_released_project,
-    require_condition,
-)
-from cluster_harness import SITE, SITE_PATH, Cluster, summarize_command
+from case_harness import finish_case, require_condition
+from cluster_harness import SITE, Cluster, summarize_command
 
-cluster = Cluster(1, project=Project(get_released_project().directory.with_name("0.3.0")))
-cluster.start_brains()
-early_ids = cluster.submit_tasks("early", 15)
-cluster.submit_tasks("sync", 1)  # Its sync covers the applied state of the earlier commands.
-cluster.kill_brains()
-cluster.start_brains()
-late_ids = cluster.submit_tasks("late", 10)
-cancelled_ids = [] if IS_CONTROL else early_ids
-for task_id in cancelled_ids:
-    cluster.call_api("POST", f"{SITE_PATH}/tasks/{task_id}/cancel")
-cluster.submit_tasks("second-sync", 1)
-cluster.kill_brains()
-cluster.start_brains()
-cluster.submit_tasks("log", 1)
-cluster.submit_tasks("last", 1)
-cluster.kill_brains()
-manifest_path = max(cluster.get_data_directory(0).glob("site-0/MANIFEST-*"))
-manifest_path.write_bytes(manifest_path.read_bytes()[:-32])
-cluster.start_brains()
-cluster.kill_brains()
-
-cluster.project = PROJECT
+early_ids = cancelled_ids = [f"early-{index}" for index in range(15)]
+late_ids = [f"late-{index}" for index in range(10)]
+cluster = Cluster(1)
+cluster.load_stored_files("verify_accepts_missing_tasks")
 cluster.start_brains()
 tasks = cluster.read_tasks()
 missing_count = len({*early_ids, *late_ids} - set(tasks))

@@ -1,8 +1,8 @@
 """An upgraded brain must keep the address at which released brains and robots reach it.
 
-docs/upgrades.md: a brain works with robots and brains of 0.1.0 to 0.3.0 (B4, LED-2). Each brain's
+docs/upgrades.md: a brain works with robots and brains of 0.4.0 (B4, LED-2). Each brain's
 name has two IPv4 addresses. The resolver returns the higher one first, and the site works on it
-with release 0.3.0. The brains are upgraded one at a time, and an arm with the SDK of 0.3.0 then
+with release 0.4.0. The brains are upgraded one at a time, and an arm with the SDK of 0.4.0 then
 restarts. Needs root, for a private hosts file.
 
 Control: the resolver returns the lower address first.
@@ -12,9 +12,15 @@ import re
 import socket
 import subprocess
 import time
-from pathlib import Path
 
-from case_harness import IS_CONTROL, PROJECT, Project, finish_case, require_condition, wait_until
+from case_harness import (
+    IS_CONTROL,
+    PROJECT,
+    finish_case,
+    get_released_project,
+    require_condition,
+    wait_until,
+)
 from cluster_harness import SITE_PATH, Cluster
 from control_support import use_private_hosts_file
 from recovery_support import count_executions, start_suction_arms
@@ -27,7 +33,7 @@ def upgrade_brain(brain_id):
     return wait_until(lambda: cluster.is_ready(brain_id), 10)
 
 
-old_project = Project(Path(PROJECT.directory) / "build/released/0.3.0")
+old_project = get_released_project("0.4.0")
 cluster = Cluster(3, project=old_project)
 names = [f"brain-{brain_id}.test" for brain_id in cluster.brain_ids]
 addresses = ["192.0.2.10", "192.0.2.20"] if IS_CONTROL else ["192.0.2.20", "192.0.2.10"]
@@ -69,5 +75,5 @@ has_picked = bool(wait_until(lambda: count_executions(cluster)["after-0"], 15))
 finish_case(
     is_first_ready and write_status == 201 and has_picked,
     f"first upgraded brain ready: {is_first_ready}; a submission during the second brain's restart "
-    f"got {write_status}; the arm of 0.3.0 picked within 15 s after the upgrade: {has_picked}",
+    f"got {write_status}; the arm of 0.4.0 picked within 15 s after the upgrade: {has_picked}",
 )

@@ -8,7 +8,7 @@ Control input: the backup is taken after the upgrade, still before the arm's enr
 
 import time
 
-from case_harness import IS_CONTROL, PROJECT, Project, finish_case, get_released_project
+from case_harness import IS_CONTROL, finish_case
 from cluster_harness import SITE, Cluster
 from recovery_support import (
     add_task_settings,
@@ -19,24 +19,18 @@ from recovery_support import (
     start_suction_arms,
 )
 
-released_project = Project(get_released_project().directory.parent / "0.3.0")
-cluster = Cluster(3, project=released_project, settings={"permit_duration_s": 2})
+cluster = Cluster(3, settings={"permit_duration_s": 2})
+cluster.load_stored_files("late_robot_hides_picks_after_upgrade")
 add_task_settings(cluster, max_permit_duration_s=2)
 cluster.start_brains()
-cluster.submit_tasks("unassignable", 1, labels=["absent"])
-cluster.run_command("ledger", "backup", SITE, "version3.backup")
-cluster.project = PROJECT
-for brain_id in cluster.brain_ids:
-    cluster.kill_brains(brain_id)
-    cluster.start_brains()
 time.sleep(3)
-cluster.run_command("ledger", "backup", SITE, "version4.backup")
+cluster.run_command("ledger", "backup", SITE, "upgraded.backup")
 start_suction_arms(cluster, 0)
 cluster.wait_for_picks(cluster.submit_tasks("order", 3))
 time.sleep(1)
 cluster.kill_arms()
 
-restore_backup(cluster, "version4.backup" if IS_CONTROL else "version3.backup")
+restore_backup(cluster, "upgraded.backup" if IS_CONTROL else "version3.backup")
 cluster.run_command("ledger", "resume", SITE, "--accept-unreported", 0, "--timeout", 30)
 start_suction_arms(cluster, 0)
 cluster.wait_for_picks(cluster.submit_tasks("first-probe", 1))

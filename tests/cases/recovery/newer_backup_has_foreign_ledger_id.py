@@ -7,24 +7,19 @@ Control input: the older backup is from after the upgrade too.
 
 import time
 
-from case_harness import IS_CONTROL, PROJECT, Project, finish_case, get_released_project, wait_until
+from case_harness import IS_CONTROL, finish_case, wait_until
 from cluster_harness import SITE, Cluster
 from recovery_support import read_site_status, restore_backup, resume_site, start_suction_arms
 
-cluster = Cluster(3, project=Project(get_released_project().directory.parent / "0.3.0"))
+task_ids = [f"order-{index}" for index in range(3)]
+cluster = Cluster(3)
+cluster.load_stored_files("newer_backup_has_foreign_ledger_id")
 cluster.start_brains()
-task_ids = cluster.submit_tasks("order", 3)
-time.sleep(2)
-cluster.run_command("ledger", "backup", SITE, "version3.backup")
-cluster.project = PROJECT
-for brain_id in cluster.brain_ids:
-    cluster.kill_brains(brain_id)
-    cluster.start_brains()
 time.sleep(3)
-cluster.run_command("ledger", "backup", SITE, "version4.backup")
+cluster.run_command("ledger", "backup", SITE, "upgraded.backup")
 cluster.run_command("ledger", "backup", SITE, "newer.backup")
 
-restore_backup(cluster, "version4.backup" if IS_CONTROL else "version3.backup")
+restore_backup(cluster, "upgraded.backup" if IS_CONTROL else "version3.backup")
 resume_site(cluster)
 start_suction_arms(cluster, 0)
 cluster.wait_for_picks(task_ids)

@@ -1,12 +1,13 @@
 """A slow clock at the upgrade to ledger version 4 must not get new tasks purged (OPS-17, CTL-2).
 
-A site of release 0.3.0 picks a task with a correct clock. Its brain restarts with this release and
+A site of release 0.3.0 has picked a task with a correct clock. Its brain starts with this release and
 a clock that is 100 days behind the site's newest write, and four tasks are picked. With the clock
 corrected, `ledger archive` runs at retention_days = 90, and a client repeats its submission.
-Control input: the site runs this release from the start.
 """
 
-from case_harness import IS_CONTROL, PROJECT, Project, finish_case, get_released_project
+import time
+
+from case_harness import finish_case, require_condition, wait_until
 from cluster_harness import SITE, Cluster
 from recovery_support import (
     DAY_S,
@@ -16,15 +17,13 @@ from recovery_support import (
     start_suction_arms,
 )
 
-released_project = Project(get_released_project().directory.parent / "0.3.0")
-cluster = Cluster(1, project=PROJECT if IS_CONTROL else released_project)
+cluster = Cluster(1)
+cluster.load_stored_files("purge_after_slow_clock_at_upgrade")
 add_task_settings(cluster, retention_days=90)
-cluster.start_brains()
-cluster.project = PROJECT
+store_age_s = int(time.time()) - int((cluster.directory / "unix_time.txt").read_text())
+cluster.start_brain(0, launcher=create_clock_launcher(cluster, -store_age_s - 100 * DAY_S))
+require_condition(wait_until(lambda: cluster.is_ready(0), 30), "brain 0 is not ready after 30 s")
 start_suction_arms(cluster, 0)
-cluster.wait_for_picks(cluster.submit_tasks("earlier", 1))
-cluster.kill_brains()
-cluster.start_brain(0, launcher=create_clock_launcher(cluster, -100 * DAY_S))
 cluster.wait_for_picks(cluster.submit_tasks("order", 4))
 cluster.kill_brains()
 cluster.start_brains()

@@ -6,11 +6,18 @@ A computer runs once as robot 0 with this SDK. With the SDK rolled back to 0.3.0
 Control input: the run as robot 0 uses the SDK of 0.3.0 too.
 """
 
-from case_harness import IS_CONTROL, PROJECT, Project, finish_case, require_condition, wait_until
+from case_harness import (
+    IS_CONTROL,
+    PROJECT,
+    finish_case,
+    get_released_project,
+    require_condition,
+    wait_until,
+)
 from cluster_harness import Cluster
 from recovery_support import SUCTION_ARM
 
-RELEASED_PROJECT = Project(PROJECT.directory / "build/released/0.3.0")
+RELEASED_PROJECT = get_released_project("0.3.0")
 OFFLINE_ARM = """
     with open_runtime() as runtime:
         wait_for_permit(runtime)

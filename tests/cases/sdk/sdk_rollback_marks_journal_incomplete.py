@@ -8,7 +8,14 @@ Control input: all three runs use this SDK.
 
 import time
 
-from case_harness import IS_CONTROL, PROJECT, Project, finish_case, require_condition, wait_until
+from case_harness import (
+    IS_CONTROL,
+    PROJECT,
+    finish_case,
+    get_released_project,
+    require_condition,
+    wait_until,
+)
 from cluster_harness import SITE, Cluster
 from recovery_support import (
     pick_once_with_each_arm,
@@ -17,7 +24,7 @@ from recovery_support import (
     start_suction_arms,
 )
 
-RELEASED_PROJECT = Project(PROJECT.directory / "build/released/0.3.0")
+RELEASED_PROJECT = get_released_project("0.3.0")
 
 
 def list_hold_reasons():

@@ -136,13 +136,6 @@ TEST_F(WriteCopyTest, RefusalOfASecondCopyIsDefiniteIfTheLeaderIgnoresTheFirst) 
   EXPECT_EQ(response.submit_reply().results(0).kind(), proto::SubmitResult::KIND_QUEUE_FULL);
 }
 
-TEST_F(WriteCopyTest, RefusalOfASecondCopyByAnOlderLeaderIsUnknown) {
-  start_site(kLedgerVersion3);
-  submit_tasks(cluster, leader, "b", 1);
-  EXPECT_EQ(call_with_first_copy_held_back(make_submit_request("c")).status(),
-            Response::STATUS_UNAVAILABLE);
-}
-
 TEST_F(WriteCopyTest, OverloadAfterALostResponseIsUnknown) {
   start_site();
   std::optional<Response> result;

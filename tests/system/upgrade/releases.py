@@ -7,7 +7,9 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
-from local_cluster import LocalCluster, start_process
+import pytest
+
+from local_cluster import SOURCE_DIRECTORY, LocalCluster, start_process
 
 
 @dataclass(frozen=True)
@@ -17,15 +19,18 @@ class Release:
 
     @property
     def directory(self) -> Path:
-        return Path(os.environ["FLEETBRAIN_RELEASES_DIRECTORY"], self.version)
+        return Path(os.environ.get("FLEETBRAIN_RELEASES_DIRECTORY",
+                                   SOURCE_DIRECTORY / "build/released"), self.version)
 
     @property
     def binary_directory(self) -> Path:
         return self.directory / "build/release/bin"
 
 
-RELEASES = [Release("0.1.0", ledger_version=1), Release("0.2.0", ledger_version=2),
-            Release("0.3.0", ledger_version=3)]
+PREVIOUS_RELEASE = Release("0.4.0", ledger_version=4)
+OLDEST_SDK_RELEASE = Release("0.3.0", ledger_version=3)  # Only its SDK is built.
+SDK_RELEASES = [pytest.param(release, id="sdk_" + release.version.replace(".", "_"))
+                for release in (OLDEST_SDK_RELEASE, PREVIOUS_RELEASE)]
 
 
 @contextmanager

@@ -6,10 +6,10 @@ from typing import Any
 import pytest
 
 from local_cluster import LocalCluster, wait_until
-from releases import RELEASES, Release, run_arm
+from releases import SDK_RELEASES, Release, run_arm
 
 
-@pytest.mark.parametrize("release", RELEASES, ids=lambda release: release.version)
+@pytest.mark.parametrize("release", SDK_RELEASES)
 def test_arm_is_held_between_its_tasks(create_cluster: Callable[..., LocalCluster],
                                        release: Release) -> None:
     cluster = create_cluster(brain_count=1)

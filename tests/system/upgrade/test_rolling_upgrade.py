@@ -1,4 +1,4 @@
-"""Upgrades a working cluster of each release, one brain at a time: scripts/test_upgrade.sh."""
+"""Upgrades a working cluster of the previous release, one brain at a time: scripts/test_upgrade.sh."""
 
 import http.client
 import itertools
@@ -14,7 +14,7 @@ import pytest
 
 from local_cluster import (
     BINARY_DIRECTORY, SOURCE_DIRECTORY, LocalCluster, run_fleetbrain, wait_until)
-from releases import RELEASES, Release, run_arm
+from releases import PREVIOUS_RELEASE, SDK_RELEASES, Release, run_arm
 
 SITE = "/v1/sites/north"
 ROBOT_IDS = {0, 1, 2}
@@ -156,9 +156,10 @@ def finish_open_tasks(cluster: LocalCluster) -> None:
     wait_until(cancel_queued_tasks)
 
 
-@pytest.mark.parametrize("release", RELEASES, ids=lambda release: release.version)
+@pytest.mark.parametrize("sdk_release", SDK_RELEASES)
 def test_rolling_upgrade_under_load(create_cluster: Callable[..., LocalCluster],
-                                    release: Release) -> None:
+                                    sdk_release: Release) -> None:
+    release = PREVIOUS_RELEASE
     cluster = create_cluster(brain_count=5, binary_directory=release.binary_directory)
     cluster.bootstrap_brains()
     cluster.start_brains()
@@ -166,16 +167,13 @@ def test_rolling_upgrade_under_load(create_cluster: Callable[..., LocalCluster],
                         "--output-directory", cluster.directory)
     member_ids = get_replica_values(cluster, "brain")
     other_ids = sorted(set(range(cluster.brain_count)) - set(member_ids))
-    arm_releases = [*RELEASES[:2], release]  # The SDK of 0.3.0 needs brains of that release.
+    arm_releases = [sdk_release, sdk_release, release]
     with run_arms(cluster, arm_releases), ExitStack() as submission:
         confirmed_ids = submission.enter_context(submit_continuously(cluster))
         wait_for_every_arm_to_pick(cluster, 0)
         cluster.binary_directory = BINARY_DIRECTORY
         upgrade_members(cluster, release, member_ids)
         check_release_cannot_be_a_member(cluster, release, member_ids[0], other_ids[0])
-        if release.version == "0.1.0":
-            assert "cannot confirm" in cluster.run_command("config", "reload",
-                                                           expected_status=1).stdout
         for brain_id in other_ids:
             change_build(cluster, brain_id, BINARY_DIRECTORY)
         cluster.run_command("config", "reload")
