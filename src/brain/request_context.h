@@ -30,7 +30,7 @@ struct RequestContext {
   PlanSequence dropped_sequence;  // Of a later chunk that has reached the robot, and does not run.
   std::uint32_t motion_lag_us = 0;  // Wraps around.
   RobotTime observation_time;
-  // The window of the chunk's start. The released SDKs fix the start, so theirs has no width.
+  // The window of the chunk's start.
   Duration min_delay{};
   Duration max_delay{};
   Duration horizon{};

@@ -65,11 +65,9 @@ enum class ShedRank : std::uint8_t { kIdle, kActive, kTask };
 
 // What a robot's newest request asks of the brain.
 struct RobotDemand {
-  bool states_activity = false;  // False for the SDK of release 0.1.0.
-  bool is_active = true;         // Also true if the robot states no activity.
+  bool is_active = true;
   bool is_held = false;          // It needs no worker.
   bool is_refused = false;       // The policy has refused its input, or it awaits a trial.
-  bool accepts_invitations = false;
   ShedRank shed_rank = ShedRank::kIdle;
   std::size_t layout_hash = 0;                                   // See QueuedRequest.
   double max_rate_hz = std::numeric_limits<double>::infinity();  // What its link allows.

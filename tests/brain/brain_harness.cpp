@@ -48,9 +48,7 @@ BrainHarness::Robot& BrainHarness::add_robot(SiteId site_id) {
   const RobotIdentity identity{site_id, RobotId{static_cast<std::uint32_t>(robots.size())}};
   robots.push_back({identity,
                     Channel(ChannelRole::kRobot, identity,
-                            derive_robot_key(kClusterSecret, identity), random_, uplink_),
-                    has_fixed_start});
-  robots.back().activity = has_fixed_start ? proto::ACTIVITY_UNSPECIFIED : proto::ACTIVITY_ACTIVE;
+                            derive_robot_key(kClusterSecret, identity), random_, uplink_)});
   return robots.back();
 }
 
@@ -82,18 +80,9 @@ proto::UplinkMessage BrainHarness::make_request(Robot& robot) {
   request.set_observation_time_ns(to_nanoseconds(now + kRobotClockOffset));
   request.set_activity(robot.activity);
   const Duration max_delay = config_->control.horizon * 7 / 8;
-  if (!robot.has_fixed_start) {
-    request.set_delay_ns(1);
-    request.set_max_delay_ns(max_delay.count());
-  } else if (robot.activity == proto::ACTIVITY_UNSPECIFIED || robot.expected_hold_time == 0ns) {
-    request.set_delay_ns(kDelay.count());
-  } else {
-    request.set_delay_ns(
-        std::clamp<Duration>(robot.expected_hold_time + 3ms, 50ms, max_delay).count());
-  }
-  if (robot.activity != proto::ACTIVITY_UNSPECIFIED) {
-    request.set_chunk_gap(request.sequence() - robot.accepted_sequence);
-  }
+  request.set_delay_ns(1);
+  request.set_max_delay_ns(max_delay.count());
+  request.set_chunk_gap(request.sequence() - robot.accepted_sequence);
   request.set_min_period_ns(robot.min_period.count());
   request.set_omits_observation(robot.omits_observation);
   request.set_horizon_ns(config_->control.horizon.count());
@@ -118,8 +107,6 @@ proto::UplinkMessage BrainHarness::make_request(Robot& robot) {
 
 std::vector<std::string> BrainHarness::seal_fragments(Robot& robot,
                                                       const proto::UplinkMessage& message) {
-  const proto::ChunkRequest& request = message.chunk_request();
-  robot.request_delays[request.sequence()] = Duration{request.delay_ns()};
   uplink_.packets.clear();
   robot.channel.send_message(now.time_since_epoch(), {}, message);
   return uplink_.packets;
@@ -141,9 +128,7 @@ proto::ProbeReply BrainHarness::send_probe(Robot& robot, const proto::Probe& pro
   proto::UplinkMessage message;
   *message.mutable_probe() = probe;
   message.mutable_probe()->set_probe_id(make_plan_sequence(robot.boot_count, 1).value);
-  if (!robot.has_fixed_start) {
-    message.mutable_probe()->set_send_time_ns(to_nanoseconds(now + kRobotClockOffset));
-  }
+  message.mutable_probe()->set_send_time_ns(to_nanoseconds(now + kRobotClockOffset));
   send_message(robot, message);
   CHECK(!robot.replies.empty() && robot.replies.back().has_probe_reply());
   return robot.replies.back().probe_reply();
@@ -212,8 +197,7 @@ void BrainHarness::send_datagram(const Endpoint& /*destination*/, std::string_vi
   } else if (reply.has_go_local()) {
     ++robot.go_local_count;
     apply_schedule(robot, reply.go_local().sequence(), reply.go_local().schedule());
-    if (reply.go_local().reason() == proto::GoLocal::REASON_DEADLINE &&
-        robot.activity != proto::ACTIVITY_UNSPECIFIED) {
+    if (reply.go_local().reason() == proto::GoLocal::REASON_DEADLINE) {
       robot.next_request_time =
           std::min(robot.next_request_time, robot.request_times.back() + kRetryGap);
     }
@@ -232,10 +216,6 @@ void BrainHarness::send_datagram(const Endpoint& /*destination*/, std::string_vi
 void BrainHarness::accept_chunk(Robot& robot, const proto::Chunk& chunk) {
   const BrainTime request_time = robot.request_times.at(chunk.sequence() & UINT32_MAX);
   const BrainTime start_time = request_time + Duration{chunk.start_delay_ns()};
-  // A released SDK ignores the stamp.
-  CHECK(!robot.has_fixed_start ||
-        (chunk.trimmed_ns() == 0 &&
-         Duration{chunk.start_delay_ns()} == robot.request_delays.at(chunk.sequence())));
   ++robot.chunk_count;
   robot.accepted_sequence = chunk.sequence();
   robot.late_chunk_count += now > start_time ? 1 : 0;
@@ -248,25 +228,14 @@ void BrainHarness::accept_chunk(Robot& robot, const proto::Chunk& chunk) {
 
 void BrainHarness::apply_schedule(Robot& robot, std::uint64_t sequence,
                                   const proto::RequestSchedule& schedule) {
-  robot.expected_hold_time = Duration{schedule.expected_hold_time_ns()};
-  if (!schedule.has_phase_ns()) {
+  if (!schedule.has_next_request_ns()) {
     return;
   }
-  const Duration period = robot.period = Duration{schedule.period_ns()};
-  if (robot.activity != proto::ACTIVITY_UNSPECIFIED &&
-      (sequence & UINT32_MAX) + 1 == robot.request_times.size()) {
+  robot.period = Duration{schedule.period_ns()};
+  if ((sequence & UINT32_MAX) + 1 == robot.request_times.size()) {
     robot.next_request_time = robot.request_times.back() +
                               std::max(Duration{schedule.next_request_ns()}, robot.min_period);
-    return;
   }
-  if (!robot.has_fixed_start) {
-    return;
-  }
-  BrainTime time = robot.request_times.at(sequence & UINT32_MAX) + Duration{schedule.phase_ns()};
-  while (time < std::max(now, robot.request_times.back() + period * 3 / 10)) {
-    time += period;
-  }
-  robot.next_request_time = time;
 }
 
 void BrainHarness::start_batch(std::size_t worker_index, std::vector<PolicyInput> inputs) {

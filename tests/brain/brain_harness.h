@@ -19,19 +19,16 @@ class BrainHarness : public BrainEnvironment {
   struct Robot {
     RobotIdentity identity;
     Channel channel;
-    // A released SDK: that of 0.1.0 with ACTIVITY_UNSPECIFIED, and otherwise that of 0.2.0.
-    bool has_fixed_start = true;
     bool receives_invitations = true;
     bool is_running = false;
     BootCount boot_count{3};
     bool has_task = false;
     std::string task_id = "task";
     bool omits_observation = false;
-    proto::Activity activity = proto::ACTIVITY_UNSPECIFIED;
+    proto::Activity activity = proto::ACTIVITY_ACTIVE;
     std::uint32_t tensor_size = 0;  // Unless 0, requests have a tensor of this shape.
     Duration min_period{};
     Duration period = 100ms;
-    Duration expected_hold_time{};
     std::uint64_t accepted_sequence = 0;
     BrainTime coverage_end;
     Duration uncovered_time{};  // Between the expiry of one chunk and the start of the next.
@@ -40,7 +37,6 @@ class BrainHarness : public BrainEnvironment {
     BrainTime next_request_time;
     BrainTime invited_time = BrainTime::max();
     std::vector<BrainTime> request_times;              // By the sequence's counter.
-    std::map<std::uint64_t, Duration> request_delays;  // By sequence.
     std::vector<proto::DownlinkMessage> replies;       // Without invitations.
     int chunk_count = 0;
     int go_local_count = 0;
@@ -76,7 +72,6 @@ class BrainHarness : public BrainEnvironment {
   Duration batch_base = 8ms;
   Duration per_robot = 2ms;
   std::int64_t padding_size = 1;  // A batch costs as much as the next multiple of this size.
-  bool has_fixed_start = true;    // Of the robots that are added next.
   // Unless 0, a chunk ends in motion after this time, and expires then.
   Duration short_chunk_duration{};
   Duration slow_input_delay = 800ms;

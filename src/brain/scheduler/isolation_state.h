@@ -8,8 +8,8 @@
 namespace fleetbrain {
 
 // What a robot carries from one owner to the next, so that it needs neither a leader nor the
-// previous owner. It is packed into the `trial_count` fields, which every SDK since 0.2.0 returns
-// unchanged. A brain of 0.2.0 reads a quarantine as its maximum number of trials.
+// previous owner. It is packed into the `trial_count` fields, which every SDK returns
+// unchanged.
 struct IsolationState {
   std::uint32_t trial_count = 0;   // Bits 0-6.
   bool is_task_specific = false;   // Bit 7: the quarantine applies to the robot's task only.

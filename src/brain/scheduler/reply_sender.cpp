@@ -70,10 +70,6 @@ void ReplySender::reply_to_probe(BrainTime now, BrainTime arrival_time, const En
   reply.set_trial_count(get_handover_state(now, key).encode_bits());
   reply.set_can_serve(is_quarantined ? !state_.is_draining : state_.can_serve(now));
   reply.set_is_stalled(!is_quarantined && state_.workers.is_stalled());
-  // A released SDK does not read is_stalled, and would stay until its chunk has expired.
-  if (reply.is_stalled() && !probe.has_send_time_ns()) {
-    reply.set_can_serve(false);
-  }
   reply.set_has_capacity(probe.has_owner_load() && reply.can_serve() && !reply.is_stalled() &&
                          !is_quarantined && state_.admission.reserve_capacity(now, robot.service));
   reply.set_planned_hold_time_ms(

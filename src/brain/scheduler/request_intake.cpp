@@ -27,7 +27,7 @@ RequestContext make_request_context(BrainTime arrival_time, const Endpoint& sour
   // The robot has measured its round trip with the previous mapping until a newer reply arrives.
   const Duration round_trip =
       (request.round_trip_ns() > 0 ? Duration{request.round_trip_ns()} : min_delay / 4) +
-      (request.has_max_delay_ns() ? robot.clock.get_step_since(arrival_time - horizon) : 0ns);
+      robot.clock.get_step_since(arrival_time - horizon);
   const Duration extra_margin = 1us * request.extra_margin_us();
   // Both directions share the access point, so an unusual uplink delay predicts a downlink delay.
   const Duration queueing_delay = std::max(first_packet_time - origin_time - round_trip / 2, 0ns);
@@ -57,9 +57,7 @@ RequestContext make_request_context(BrainTime arrival_time, const Endpoint& sour
 
 RobotDemand decode_demand(const RequestContext& request_context,
                           const proto::ChunkRequest& request) {
-  RobotDemand demand{.states_activity = request.activity() != proto::ACTIVITY_UNSPECIFIED,
-                     .is_active = request.activity() != proto::ACTIVITY_IDLE,
-                     .accepts_invitations = request.has_max_delay_ns(),
+  RobotDemand demand{.is_active = request.activity() != proto::ACTIVITY_IDLE,
                      .round_trip = std::min(request_context.min_margin, request_context.max_delay),
                      .margin = std::min(request_context.margin, request_context.max_delay)};
   if (request.has_task()) {
@@ -160,6 +158,12 @@ void RequestIntake::handle_request(BrainTime now, BrainTime arrival_time, const 
   const RequestContext& request_context = *authorized;
   const bool is_new_lease =
       std::exchange(robot.complete_request_epoch, request_context.epoch) != request_context.epoch;
+  if (!request.has_max_delay_ns()) {
+    replies_.send_go_local(now, request_context, proto::GoLocal::REASON_INVALID_REQUEST,
+                           "the robot has an SDK before release 0.3.0; upgrade it",
+                           kErrorRetryTime);
+    return;
+  }
   if (request.joint_fingerprint() != joint_fingerprint_) {
     replies_.send_go_local(
         now, request_context, proto::GoLocal::REASON_JOINT_MISMATCH,

@@ -97,8 +97,7 @@ Duration RequestPlanner::get_period(const RobotService& robot) const {
 // A request that precedes the reply to its predecessor ages by the batch time's jitter. One that
 // follows the reply waits for the next worker.
 bool RequestPlanner::awaits_replies(const RobotService& robot) const {
-  return !robot.demand.is_held && robot.demand.accepts_invitations &&
-         likely_batch_time_ >= get_period(robot) && wait_time_ <= late_batch_time_ - batch_time_;
+  return !robot.demand.is_held && likely_batch_time_ >= get_period(robot) && wait_time_ <= late_batch_time_ - batch_time_;
 }
 
 Duration RequestPlanner::get_guard_time(const RobotService& robot) const {
@@ -107,7 +106,7 @@ Duration RequestPlanner::get_guard_time(const RobotService& robot) const {
 }
 
 bool RequestPlanner::needs_invitation(const RobotService& robot) const {
-  return robot.demand.accepts_invitations && !robot.demand.is_held &&
+  return !robot.demand.is_held &&
          !admission_.get_rates().is_link_limited(robot) && !awaits_replies(robot) &&
          wait_time_ - get_lead_time(robot) >
              scale_duration(admission_.get_control().horizon, kMinInvitationGain);
@@ -116,9 +115,7 @@ bool RequestPlanner::needs_invitation(const RobotService& robot) const {
 BrainTime RequestPlanner::get_order_time(BrainTime time, const RobotService& robot) const {
   const BrainTime urgent_time =
       robot.timing.coverage_deadline - scale_duration(planned_hold_time_, kReservedHoldCount);
-  // A fixed start leaves no time to wait for active robots.
-  const bool can_wait = !robot.demand.is_active && robot.demand.accepts_invitations;
-  return std::min(urgent_time, time + (can_wait ? batch_interval_ : 0ns));
+  return std::min(urgent_time, time + (robot.demand.is_active ? 0ns : batch_interval_));
 }
 
 BrainTime RequestPlanner::get_critical_order_time(BrainTime now) const {
@@ -159,12 +156,8 @@ void RequestPlanner::record_dispatch(BrainTime now, const RequestContext& reques
       now + workers_.get_cost_model().predict_upper_time(batch_size, kEarlyDeviationCount);
   timing.coverage_deadline = request.get_coverage_deadline() + request.horizon - request.coverage;
   // A hold time that the plan and its jitter do not explain postpones the robot's next request,
-  // which spreads requests out. A fixed start loses its chunk to any excess, so it allows no
-  // jitter.
-  const Duration hold_time =
-      now - request.arrival_time +
-      workers_.get_cost_model().predict_upper_time(
-          batch_size, robot.demand.accepts_invitations ? kEarlyDeviationCount : 0);
+  // which spreads requests out.
+  const Duration hold_time = timing.finish_time - request.arrival_time;
   if (!needs_invitation(robot)) {
     timing.due_time +=
         std::clamp(hold_time - batch_time_ - batch_interval_, 0ns, get_period(robot));
@@ -188,9 +181,7 @@ Duration RequestPlanner::predict_hold_time(const RobotService& robot) const {
   const CostModel& cost_model = workers_.get_cost_model();
   const std::size_t max_size = workers_.get_max_batch_size();
   const std::size_t size = std::min(batch_size_ + 1, max_size);
-  // A fixed start loses its chunk if the request waits for one more batch.
-  const std::size_t batch_count =
-      (robot.demand.accepts_invitations ? 1 : 2) + queue_.get_entries().size() / max_size;
+  const std::size_t batch_count = 1 + queue_.get_entries().size() / max_size;
   return get_guard_time(robot) + cost_model.predict_upper_time(size, kHoldDeviationCount) +
          cost_model.predict_time(size) * batch_count / workers_.get_worker_count();
 }
@@ -217,7 +208,6 @@ void RequestPlanner::fill_schedule(const RequestContext& request, const RobotSer
       period += batch_interval_;
     }
     schedule.set_next_request_ns(gap.count());
-    schedule.set_phase_ns((std::max(gap, 0ns) % period).count());
   }
   schedule.set_planned_hold_time_ms(static_cast<std::uint32_t>(planned_hold_time_ / 1ms));
   schedule.set_period_ns(period.count());

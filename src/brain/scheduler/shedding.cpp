@@ -6,16 +6,11 @@
 namespace fleetbrain {
 namespace {
 
-// A robot that states no activity cannot announce a task that is pinned to it. After being shed for
-// this long, it is exchanged for a served idle robot.
-constexpr Duration kRotationTime = 30s;
-
 // The robot with the lowest key is the next to change its state.
 auto get_candidate_key(const RobotService* robot) {
   const int rank = static_cast<int>(robot->demand.shed_rank);
   const bool is_shed = robot->state == ServiceState::kShed;
-  return std::tuple(is_shed ? -rank : rank, is_shed && robot->demand.states_activity,
-                    robot->state_time);
+  return std::tuple(is_shed ? -rank : rank, robot->state_time);
 }
 
 }  // namespace
@@ -50,10 +45,6 @@ SheddingPlan::SheddingPlan(BrainTime now, const std::vector<RobotService*>& robo
   }
 }
 
-bool SheddingPlan::is_rotation_due(const RobotService& robot) const {
-  return !robot.demand.states_activity && now_ - robot.state_time >= kRotationTime;
-}
-
 SheddingPlan::Site* SheddingPlan::find_site_to_shed() {
   const auto get_key = [](const Site& site) {
     return std::tuple(site.served.back()->demand.shed_rank, -site.get_served_fraction(-1));
@@ -70,7 +61,7 @@ SheddingPlan::Site* SheddingPlan::find_site_to_shed() {
 SheddingPlan::Site* SheddingPlan::find_site_to_readmit() {
   const auto get_key = [&](const Site& site) {
     const RobotService& robot = *site.shed.back();
-    return std::tuple(robot.demand.shed_rank, is_rotation_due(robot), -site.get_served_fraction(1));
+    return std::tuple(robot.demand.shed_rank, -site.get_served_fraction(1));
   };
   Site* best = nullptr;
   for (auto& [site_id, site] : sites_) {
@@ -119,7 +110,7 @@ void SheddingPlan::exchange_robots() {
   const ShedRank served_rank = source->served.back()->demand.shed_rank;
   const bool is_unfair = source->get_served_fraction(-1) >= target->get_served_fraction(1);
   if (candidate.demand.shed_rank > served_rank ||
-      (served_rank == ShedRank::kIdle && (is_unfair || is_rotation_due(candidate)))) {
+      (served_rank == ShedRank::kIdle && is_unfair)) {
     change_state(*target, ServiceState::kServed);
     change_state(*source, ServiceState::kShed);
   }

@@ -34,7 +34,6 @@ class SheddingPlan {
   // Each returns nullptr if no site has a candidate.
   Site* find_site_to_shed();
   Site* find_site_to_readmit();
-  [[nodiscard]] bool is_rotation_due(const RobotService& robot) const;
   // Gives `state` to the site's next candidate for it.
   void change_state(Site& site, ServiceState state);
 

@@ -243,9 +243,7 @@ void LedgerLink::handle_report_reply(BrainTime now, std::uint64_t request_id, Si
   }
   Site& site = entry->second;
   site.last_replied_report_id = request_id;
-  // During an upgrade, a leader of release 0.1.0 states no demand.
-  site.placed = {reply.placed_robot_count(),
-                 reply.has_placed_demand_hz() ? reply.placed_demand_hz() : site.present.demand_hz};
+  site.placed = {reply.placed_robot_count(), reply.placed_demand_hz()};
   site.placed_expiry = now + kRequestTimeout;
   isolation_.merge_quarantines(now, site_id, reply);
   for (const std::uint32_t robot_id : reply.waiting_robot_ids()) {

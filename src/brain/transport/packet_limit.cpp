@@ -70,7 +70,7 @@ DriverLimits PacketLimit::get_limits() const {
   limits.capacity_hz = subtract_rate(limits.capacity_hz, mean_held_rate_hz_ + shed_rate_hz_);
   limits.shed_retry_time = shed_retry_time_;
   if (total_load_.get_utilization() >= kMinMeasuredUtilization) {
-    // Only a held robot of an SDK before 0.3.0 sends large requests.
+    // A held robot's request is small, unless it carries an observation for an input check.
     const double small_held_hz = std::min(held_rate_hz_, small_request_rate_hz_);
     const double rate_hz =
         std::max(total_load_.messages_per_s + small_request_rate_hz_ - small_held_hz, 1.0);

@@ -14,7 +14,6 @@ using proto::GoLocal;
 class BlameTest : public testing::Test, public BrainHarness {
  protected:
   explicit BlameTest(std::uint32_t worker_count = 3) : BrainHarness(worker_count) {
-    has_fixed_start = false;
     skips_idle_inputs = true;
     start_fleet(8, proto::ACTIVITY_IDLE);
     run_for(2s);

@@ -12,8 +12,6 @@ namespace {
 
 class CoverageTest : public testing::Test, public BrainHarness {
  protected:
-  CoverageTest() { has_fixed_start = false; }
-
   // Returns the number of served robots.
   int expect_covered_or_shed() {
     run_for(10s);

@@ -6,11 +6,8 @@
 namespace fleetbrain {
 namespace {
 
-// The parameter is has_fixed_start.
-class DemandTest : public testing::TestWithParam<bool>, public BrainHarness {
+class DemandTest : public testing::Test, public BrainHarness {
  protected:
-  DemandTest() { has_fixed_start = GetParam(); }
-
   BrainStatus measure_steady_state() {
     run_for(8s);
     reset_counts();
@@ -28,9 +25,8 @@ class DemandTest : public testing::TestWithParam<bool>, public BrainHarness {
     }
   }
 };
-INSTANTIATE_TEST_SUITE_P(Sdks, DemandTest, testing::Bool());
 
-TEST_P(DemandTest, IdleRobotsKeepTheirRateWhileCapacityAllows) {
+TEST_F(DemandTest, IdleRobotsKeepTheirRateWhileCapacityAllows) {
   update_config({.idle_rate_hz = 4}, /*max_batch=*/8);
   start_fleet(10, proto::ACTIVITY_ACTIVE);
   start_fleet(30, proto::ACTIVITY_IDLE);
@@ -39,7 +35,7 @@ TEST_P(DemandTest, IdleRobotsKeepTheirRateWhileCapacityAllows) {
   EXPECT_NEAR(robots.back().chunk_count, 40, 1);
 }
 
-TEST_P(DemandTest, LowersIdleRateFirst) {
+TEST_F(DemandTest, LowersIdleRateFirst) {
   start_fleet(16, proto::ACTIVITY_ACTIVE);
   start_fleet(50, proto::ACTIVITY_IDLE);
   const BrainStatus status = measure_steady_state();
@@ -51,7 +47,7 @@ TEST_P(DemandTest, LowersIdleRateFirst) {
   expect_full_coverage();
 }
 
-TEST_P(DemandTest, LowersActiveRateOnlyAtMinimumIdleRate) {
+TEST_F(DemandTest, LowersActiveRateOnlyAtMinimumIdleRate) {
   update_config({.min_idle_rate_hz = 2}, /*max_batch=*/8);
   start_fleet(25, proto::ACTIVITY_ACTIVE);
   start_fleet(75, proto::ACTIVITY_IDLE);
@@ -61,7 +57,7 @@ TEST_P(DemandTest, LowersActiveRateOnlyAtMinimumIdleRate) {
   expect_full_coverage();
 }
 
-TEST_P(DemandTest, ServesShedRobotAsSoonAsItBecomesActive) {
+TEST_F(DemandTest, ServesShedRobotAsSoonAsItBecomesActive) {
   start_fleet(45, proto::ACTIVITY_ACTIVE);
   start_fleet(155, proto::ACTIVITY_IDLE);
   EXPECT_EQ(measure_steady_state().degradation, proto::DEGRADATION_SHEDDING);
@@ -73,7 +69,7 @@ TEST_P(DemandTest, ServesShedRobotAsSoonAsItBecomesActive) {
   EXPECT_EQ(robot->chunk_count, 1);
 }
 
-TEST_P(DemandTest, ShedsRobotsWithTasksLast) {
+TEST_F(DemandTest, ShedsRobotsWithTasksLast) {
   start_fleet(90, proto::ACTIVITY_ACTIVE);
   run_for(3s);
   for (std::size_t index = 0; index < robots.size(); index += 2) {
@@ -85,7 +81,7 @@ TEST_P(DemandTest, ShedsRobotsWithTasksLast) {
   }
 }
 
-TEST_P(DemandTest, CoversEveryRobotThroughWaveOfActivations) {
+TEST_F(DemandTest, CoversEveryRobotThroughWaveOfActivations) {
   start_fleet(66, proto::ACTIVITY_IDLE);
   measure_steady_state();
   for (std::size_t index = 0; index < 55; ++index) {
@@ -96,7 +92,7 @@ TEST_P(DemandTest, CoversEveryRobotThroughWaveOfActivations) {
   expect_full_coverage();
 }
 
-TEST_P(DemandTest, GivesCapacityOfLinkLimitedRobotsToTheOthers) {
+TEST_F(DemandTest, GivesCapacityOfLinkLimitedRobotsToTheOthers) {
   start_fleet(45, proto::ACTIVITY_ACTIVE);
   for (std::size_t index = 0; index < 30; ++index) {
     robots[index].min_period = 250ms;
@@ -107,7 +103,7 @@ TEST_P(DemandTest, GivesCapacityOfLinkLimitedRobotsToTheOthers) {
   EXPECT_NEAR(robots.back().chunk_count, 100, 1);
 }
 
-TEST_P(DemandTest, AvoidsBatchesJustAbovePaddedSize) {
+TEST_F(DemandTest, AvoidsBatchesJustAbovePaddedSize) {
   padding_size = 4;
   update_config({}, /*max_batch=*/5);
   start_fleet(30, proto::ACTIVITY_ACTIVE);

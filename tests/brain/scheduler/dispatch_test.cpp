@@ -11,7 +11,6 @@ using testing::ElementsAre;
 class DispatchTest : public testing::Test, public BrainHarness {
  protected:
   explicit DispatchTest(std::uint32_t worker_count = 1) : BrainHarness(worker_count) {
-    has_fixed_start = false;
     for (int index = 0; index < 4; ++index) {
       add_robot();
     }

@@ -32,22 +32,16 @@ class FaultIsolationHarness : public BrainHarness {
   }
 };
 
-class FaultIsolationTest : public testing::TestWithParam<bool>, public FaultIsolationHarness {
- protected:
-  FaultIsolationTest() { has_fixed_start = GetParam(); }
-};
-INSTANTIATE_TEST_SUITE_P(Sdks, FaultIsolationTest, testing::Bool());
+class FaultIsolationTest : public testing::Test, public FaultIsolationHarness {};
 
-class DisruptiveInputTest : public testing::TestWithParam<std::tuple<InputEffect, bool>>,
+class DisruptiveInputTest : public testing::TestWithParam<InputEffect>,
                             public FaultIsolationHarness {};
 INSTANTIATE_TEST_SUITE_P(Effects, DisruptiveInputTest,
-                         testing::Combine(testing::Values(kRaise, kSlow, kCrash, kHang),
-                                          testing::Bool()));
+                         testing::Values(kRaise, kSlow, kCrash, kHang));
 
 TEST_P(DisruptiveInputTest, QuarantinesOnlyThatRobotAfterTwoFailuresAndBacksOff) {
-  has_fixed_start = std::get<bool>(GetParam());
   Robot& bad_robot = start_fleet();
-  bad_robot.effect = std::get<InputEffect>(GetParam());
+  bad_robot.effect = GetParam();
   for (int step = 0; step < 1000 && core->get_status(now).quarantined_robot_count == 0; ++step) {
     run_for(10ms);
   }
@@ -67,7 +61,7 @@ TEST_P(DisruptiveInputTest, QuarantinesOnlyThatRobotAfterTwoFailuresAndBacksOff)
   }
 }
 
-TEST_P(FaultIsolationTest, RefusalOrInvalidChunkCostsTheOthersNothing) {
+TEST_F(FaultIsolationTest, RefusalOrInvalidChunkCostsTheOthersNothing) {
   Robot& bad_robot = start_fleet();
   for (const auto& [effect, expected_detail] :
        {std::pair{kRefuse, "no camera"}, std::pair{kNan, "not finite"}}) {
@@ -79,7 +73,7 @@ TEST_P(FaultIsolationTest, RefusalOrInvalidChunkCostsTheOthersNothing) {
   EXPECT_EQ(std::ranges::count(robots, 0, &Robot::go_local_count), robots.size() - 1);
 }
 
-TEST_P(FaultIsolationTest, FindsAnInputThatCrashesOnlySometimes) {
+TEST_F(FaultIsolationTest, FindsAnInputThatCrashesOnlySometimes) {
   Robot& bad_robot = start_fleet();
   for (int step = 0; step < 2000 && core->get_status(now).quarantined_robot_count == 0; ++step) {
     const bool is_bad = (bad_robot.chunk_count + effect_count) % 4 == 0;
@@ -90,9 +84,9 @@ TEST_P(FaultIsolationTest, FindsAnInputThatCrashesOnlySometimes) {
   EXPECT_EQ(get_refusal(bad_robot).detail(), "signal 11");
 }
 
-TEST_P(FaultIsolationTest, TakesOverTheTrialOfAPreviousOwner) {
+TEST_F(FaultIsolationTest, TakesOverTheTrialOfAPreviousOwner) {
   const struct {
-    std::optional<std::uint32_t> trial_count;  // The first SDK sends none.
+    std::optional<std::uint32_t> trial_count;
     GoLocal::Reason expected_reason;
   } cases[] = {{1, GoLocal::REASON_QUARANTINED},
                {std::nullopt, GoLocal::REASON_QUARANTINED},
@@ -111,7 +105,7 @@ TEST_P(FaultIsolationTest, TakesOverTheTrialOfAPreviousOwner) {
   }
 }
 
-TEST_P(FaultIsolationTest, RobotCarriesItsQuarantineToAnOwnerWithoutALeader) {
+TEST_F(FaultIsolationTest, RobotCarriesItsQuarantineToAnOwnerWithoutALeader) {
   Robot& robot = start_fleet();
   robot.effect = kCrash;
   run_for(3s);
@@ -142,7 +136,7 @@ TEST(IsolationStateTest, KeepsTrialCountsAndRoundsTimesUp) {
   EXPECT_EQ(IsolationState::decode_bits(UINT32_MAX).remaining_time, kMaxQuarantineDuration);
 }
 
-TEST_P(FaultIsolationTest, QuarantineGrowsWithARestartThatOutlastsTheWarmUp) {
+TEST_F(FaultIsolationTest, QuarantineGrowsWithARestartThatOutlastsTheWarmUp) {
   Robot& robot = add_robot();
   robot.effect = kCrash;
   proto::UplinkMessage message = make_request(robot);
@@ -155,7 +149,7 @@ TEST_P(FaultIsolationTest, QuarantineGrowsWithARestartThatOutlastsTheWarmUp) {
   EXPECT_EQ(effect_count, 2);
 }
 
-TEST_P(FaultIsolationTest, FailuresThatAnotherRobotExplainsRequireOneTrialEach) {
+TEST_F(FaultIsolationTest, FailuresThatAnotherRobotExplainsRequireOneTrialEach) {
   batch_base = 70ms;
   start_fleet();
   for (std::size_t index = 0; index < 3; ++index) {
@@ -171,7 +165,7 @@ TEST_P(FaultIsolationTest, FailuresThatAnotherRobotExplainsRequireOneTrialEach) 
   }
 }
 
-TEST_P(FaultIsolationTest, ConsecutiveStallsOfAPolicyThatOftenStallsAreNoFailure) {
+TEST_F(FaultIsolationTest, ConsecutiveStallsOfAPolicyThatOftenStallsAreNoFailure) {
   start_fleet();
   slow_input_delay = 250ms;
   for (std::size_t index = 0; index < 8; ++index) {
@@ -192,7 +186,6 @@ TEST_P(FaultIsolationTest, ConsecutiveStallsOfAPolicyThatOftenStallsAreNoFailure
 
 TEST(SeveralWorkersTest, SceneChangesOfAHangingInputOccupyTwoWorkers) {
   FaultIsolationHarness brain(/*worker_count=*/4);
-  brain.has_fixed_start = false;
   BrainHarness::Robot& robot = brain.start_fleet();
   robot.is_running = false;
   robot.effect = kHang;
@@ -205,7 +198,7 @@ TEST(SeveralWorkersTest, SceneChangesOfAHangingInputOccupyTwoWorkers) {
   EXPECT_EQ(brain.effect_count, 2);
 }
 
-TEST_P(FaultIsolationTest, RobotThatLeavesATimelyBatchNeedsNoTrial) {
+TEST_F(FaultIsolationTest, RobotThatLeavesATimelyBatchNeedsNoTrial) {
   batch_base = 1s;
   Robot& robot = add_robot();
   send_message(robot, make_request(robot));
@@ -215,7 +208,7 @@ TEST_P(FaultIsolationTest, RobotThatLeavesATimelyBatchNeedsNoTrial) {
   EXPECT_EQ(send_probe(robot).trial_count(), 1);
 }
 
-TEST_P(FaultIsolationTest, TrialThatAPauseMakesUnusableClearsNoRobot) {
+TEST_F(FaultIsolationTest, TrialThatAPauseMakesUnusableClearsNoRobot) {
   Robot& robot = add_robot();
   robot.effect = kSlow;
   proto::UplinkMessage message = make_request(robot);
@@ -229,7 +222,7 @@ TEST_P(FaultIsolationTest, TrialThatAPauseMakesUnusableClearsNoRobot) {
   EXPECT_EQ(send_probe(robot).trial_count(), 1);
 }
 
-TEST_P(FaultIsolationTest, FailedWarmUpEndsTheQuarantineOnEveryBrain) {
+TEST_F(FaultIsolationTest, FailedWarmUpEndsTheQuarantineOnEveryBrain) {
   start_fleet().effect = kCrash;
   run_for(1700ms);
   ASSERT_EQ(get_load_report().second.quarantines_size(), 1);
@@ -239,7 +232,7 @@ TEST_P(FaultIsolationTest, FailedWarmUpEndsTheQuarantineOnEveryBrain) {
   EXPECT_EQ(get_load_report().second.quarantines(0).remaining_ms(), 0);
 }
 
-TEST_P(FaultIsolationTest, AppliesAnotherBrainsQuarantineUntilItEnds) {
+TEST_F(FaultIsolationTest, AppliesAnotherBrainsQuarantineUntilItEnds) {
   const Robot& robot = start_fleet();
   proto::LedgerResponse response;
   proto::Quarantine& quarantine = *response.mutable_load_report_reply()->add_quarantines();
@@ -253,7 +246,7 @@ TEST_P(FaultIsolationTest, AppliesAnotherBrainsQuarantineUntilItEnds) {
   EXPECT_TRUE(robot.replies.back().has_chunk());
 }
 
-TEST_P(FaultIsolationTest, RobotThatHasLostItsTaskGetsATrialAtOnce) {
+TEST_F(FaultIsolationTest, RobotThatHasLostItsTaskGetsATrialAtOnce) {
   Robot& robot = start_fleet();
   robot.has_task = true;
   robot.effect = kCrash;
@@ -266,7 +259,7 @@ TEST_P(FaultIsolationTest, RobotThatHasLostItsTaskGetsATrialAtOnce) {
   EXPECT_EQ(core->get_status(now).quarantined_robot_count, 0);
 }
 
-TEST_P(FaultIsolationTest, PolicyThatIsSlowForAllRobotsQuarantinesNone) {
+TEST_F(FaultIsolationTest, PolicyThatIsSlowForAllRobotsQuarantinesNone) {
   start_fleet();
   batch_base = 900ms;
   for (int step = 0; step < 1000; ++step) {
@@ -275,7 +268,7 @@ TEST_P(FaultIsolationTest, PolicyThatIsSlowForAllRobotsQuarantinesNone) {
   }
 }
 
-TEST_P(FaultIsolationTest, UsableButSlowInputIsComparedWithRequestsOfItsKind) {
+TEST_F(FaultIsolationTest, UsableButSlowInputIsComparedWithRequestsOfItsKind) {
   Robot& robot = start_fleet();
   slow_input_delay = 250ms;
   robot.effect = kSlow;
@@ -293,7 +286,7 @@ TEST_P(FaultIsolationTest, UsableButSlowInputIsComparedWithRequestsOfItsKind) {
   }
 }
 
-TEST_P(FaultIsolationTest, CalibrationReplaysNoBadInput) {
+TEST_F(FaultIsolationTest, CalibrationReplaysNoBadInput) {
   Robot& robot = add_robot();
   for (const InputEffect effect : {kRefuse, kNan, kCrash}) {
     robot.effect = effect;
@@ -305,7 +298,7 @@ TEST_P(FaultIsolationTest, CalibrationReplaysNoBadInput) {
   }
 }
 
-TEST_P(FaultIsolationTest, BrainWhoseFirstInputWasSlowServesAgain) {
+TEST_F(FaultIsolationTest, BrainWhoseFirstInputWasSlowServesAgain) {
   Robot& robot = add_robot();
   robot.effect = kSlow;
   send_message(robot, make_request(robot));

@@ -9,7 +9,6 @@ namespace {
 class IdleHoldTest : public testing::Test, public BrainHarness {
  protected:
   explicit IdleHoldTest(std::uint32_t worker_count = 1) : BrainHarness(worker_count) {
-    has_fixed_start = false;
     update_config({}, /*max_batch=*/8, IdleMode::kHold);
     start_fleet(kHeldCount, proto::ACTIVITY_IDLE);
     for (Robot& robot : robots) {

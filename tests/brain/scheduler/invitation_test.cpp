@@ -9,7 +9,6 @@ namespace {
 class InvitationTest : public testing::Test, public BrainHarness {
  protected:
   InvitationTest() {
-    has_fixed_start = false;
     batch_base = 31ms;
     per_robot = 11250us;
     update_config({.min_rate_hz = 1.05, .horizon = 1s}, /*max_batch=*/5);
@@ -51,13 +50,12 @@ TEST_F(InvitationTest, RobotThatLosesEveryInvitationStaysCovered) {
   EXPECT_GE(robots[0].chunk_count, robots[1].chunk_count * 3 / 4);
 }
 
-TEST_F(InvitationTest, InvitesNeitherReleasedSdksNorLinkLimitedRobots) {
+TEST_F(InvitationTest, DoesNotInviteLinkLimitedRobots) {
   start_robots(2);
-  robots[0].has_fixed_start = true;
   robots[1].min_period = 400ms;
   start_fleet(8, proto::ACTIVITY_ACTIVE);
   run_for(10s);
-  EXPECT_EQ(robots[0].invitation_count, 0);
+  EXPECT_GT(robots[0].invitation_count, 0);
   EXPECT_GE(robots[0].chunk_count, 50);
   EXPECT_EQ(robots[1].invitation_count, 0);
   EXPECT_NEAR(robots[1].chunk_count, 25, 1);
@@ -72,19 +70,15 @@ TEST_F(InvitationTest, ShortBatchesNeedNoInvitation) {
 }
 
 class SaturatedDemandTest : public InvitationTest,
-                            public testing::WithParamInterface<std::tuple<bool, int>> {};
+                            public testing::WithParamInterface<int> {};
 
 TEST_P(SaturatedDemandTest, CoversEveryRobot) {
-  has_fixed_start = std::get<bool>(GetParam());
-  start_fleet(std::get<int>(GetParam()), proto::ACTIVITY_IDLE);
+  start_fleet(GetParam(), proto::ACTIVITY_IDLE);
   run_for(10s);
   EXPECT_EQ(core->get_status(now).shed_robot_count, 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(CurrentSdk, SaturatedDemandTest,
-                         testing::Combine(testing::Values(false), testing::Range(36, 51)));
-INSTANTIATE_TEST_SUITE_P(ReleasedSdk, SaturatedDemandTest,
-                         testing::Combine(testing::Values(true), testing::Range(26, 39, 2)));
+INSTANTIATE_TEST_SUITE_P(RobotCounts, SaturatedDemandTest, testing::Range(36, 51));
 
 }  // namespace
 }  // namespace fleetbrain

@@ -6,11 +6,8 @@
 namespace fleetbrain {
 namespace {
 
-// The parameter is has_fixed_start.
-class OverloadTest : public testing::TestWithParam<bool>, public BrainHarness {
+class OverloadTest : public testing::Test, public BrainHarness {
  protected:
-  OverloadTest() { has_fixed_start = GetParam(); }
-
   bool reserve_capacity(Robot& robot) {
     proto::Probe probe;
     probe.set_owner_load(2);
@@ -32,9 +29,8 @@ class OverloadTest : public testing::TestWithParam<bool>, public BrainHarness {
     }
   }
 };
-INSTANTIATE_TEST_SUITE_P(Sdks, OverloadTest, testing::Bool());
 
-TEST_P(OverloadTest, SpreadsSimultaneousRobotsOverThePeriod) {
+TEST_F(OverloadTest, SpreadsSimultaneousRobotsOverThePeriod) {
   start_robots(30);
   measure_steady_state(2s);
   for (const Robot& robot : robots) {
@@ -44,7 +40,7 @@ TEST_P(OverloadTest, SpreadsSimultaneousRobotsOverThePeriod) {
   EXPECT_NEAR(core->get_status(now).capacity_hz, 333, 5);
 }
 
-TEST_P(OverloadTest, LowersRateAndAnnouncesDelayForTheDriverLimits) {
+TEST_F(OverloadTest, LowersRateAndAnnouncesDelayForTheDriverLimits) {
   core->set_driver_limits({.capacity_hz = 200, .read_delay = 1s});
   start_robots(25);
   measure_steady_state(1s);
@@ -53,7 +49,7 @@ TEST_P(OverloadTest, LowersRateAndAnnouncesDelayForTheDriverLimits) {
   EXPECT_GT(Duration{robots[0].replies.back().chunk().schedule().expected_hold_time_ns()}, 1s);
 }
 
-TEST_P(OverloadTest, LowersRateButShedsNoRobotForProbes) {
+TEST_F(OverloadTest, LowersRateButShedsNoRobotForProbes) {
   core->set_driver_limits({.capacity_hz = 200, .probe_rate_hz = 120});
   start_robots(25);
   measure_steady_state(1s);
@@ -61,14 +57,14 @@ TEST_P(OverloadTest, LowersRateButShedsNoRobotForProbes) {
   EXPECT_EQ(core->get_status(now).shed_robot_count, 0);
 }
 
-TEST_P(OverloadTest, LeavesCapacityForProbesAndRefusalsWhileItSheds) {
+TEST_F(OverloadTest, LeavesCapacityForProbesAndRefusalsWhileItSheds) {
   core->set_driver_limits({.capacity_hz = 100, .probe_rate_hz = 30});
   start_robots(25);
   measure_steady_state(1s);
   EXPECT_EQ(core->get_status(now).shed_robot_count, 14);
 }
 
-TEST_P(OverloadTest, ShedRobotsRetryLessOftenAtTheDriverLimitAndReturnAfterIt) {
+TEST_F(OverloadTest, ShedRobotsRetryLessOftenAtTheDriverLimitAndReturnAfterIt) {
   core->set_driver_limits({.capacity_hz = 200});
   start_robots(100);
   measure_steady_state(4s);
@@ -92,7 +88,7 @@ TEST_P(OverloadTest, ShedRobotsRetryLessOftenAtTheDriverLimitAndReturnAfterIt) {
   EXPECT_EQ(count_served_robots(SiteId{0}), 50);
 }
 
-TEST_P(OverloadTest, LowersRateEvenlyAndRestoresIt) {
+TEST_F(OverloadTest, LowersRateEvenlyAndRestoresIt) {
   start_robots(50);
   measure_steady_state(5s);
   for (const Robot& robot : robots) {
@@ -106,7 +102,7 @@ TEST_P(OverloadTest, LowersRateEvenlyAndRestoresIt) {
   EXPECT_DOUBLE_EQ(core->get_status(now).rate_hz, 10);
 }
 
-TEST_P(OverloadTest, ShedsStableSubsetFairlyAndKeepsRobotsWithTasks) {
+TEST_F(OverloadTest, ShedsStableSubsetFairlyAndKeepsRobotsWithTasks) {
   start_robots(75, SiteId{0});
   run_for(1s);
   start_robots(25, SiteId{1});
@@ -121,7 +117,7 @@ TEST_P(OverloadTest, ShedsStableSubsetFairlyAndKeepsRobotsWithTasks) {
   EXPECT_GE(robots[99].chunk_count, 49);
 }
 
-TEST_P(OverloadTest, ShedsSlightExcessOnlyAfterOneHorizon) {
+TEST_F(OverloadTest, ShedsSlightExcessOnlyAfterOneHorizon) {
   start_robots(60);
   run_for(3s);
   start_robots(12);
@@ -131,13 +127,13 @@ TEST_P(OverloadTest, ShedsSlightExcessOnlyAfterOneHorizon) {
   EXPECT_NEAR(static_cast<int>(core->get_status(now).shed_robot_count), 7, 2);
 }
 
-TEST_P(OverloadTest, RotatesOnlyShedRobotsThatStateNoActivity) {
+TEST_F(OverloadTest, RotatesOnlyShedRobotsThatStateNoActivity) {
   start_robots(80);
   measure_steady_state(35s);
-  EXPECT_EQ(count_served_robots(SiteId{0}), has_fixed_start ? 80 : 66);
+  EXPECT_EQ(count_served_robots(SiteId{0}), 66);
 }
 
-TEST_P(OverloadTest, FollowsPolicySlowdownAndRecovery) {
+TEST_F(OverloadTest, FollowsPolicySlowdownAndRecovery) {
   start_robots(27);
   run_for(3s);
   batch_base *= 2;
@@ -150,7 +146,7 @@ TEST_P(OverloadTest, FollowsPolicySlowdownAndRecovery) {
   EXPECT_DOUBLE_EQ(core->get_status(now).rate_hz, 10);
 }
 
-TEST_P(OverloadTest, HasCapacityWhileOneMoreRobotFitsAtMinimumRate) {
+TEST_F(OverloadTest, HasCapacityWhileOneMoreRobotFitsAtMinimumRate) {
   start_robots(60);
   run_for(3s);
   EXPECT_TRUE(reserve_capacity(add_robot()));
@@ -159,7 +155,7 @@ TEST_P(OverloadTest, HasCapacityWhileOneMoreRobotFitsAtMinimumRate) {
   EXPECT_FALSE(reserve_capacity(add_robot()));
 }
 
-TEST_P(OverloadTest, ANewRobotWhoseRequestsAreReplacedDoesNotStarve) {
+TEST_F(OverloadTest, ANewRobotWhoseRequestsAreReplacedDoesNotStarve) {
   start_robots(24);
   run_for(1s);
   Robot& new_robot = add_robot();
@@ -176,7 +172,7 @@ TEST_P(OverloadTest, ANewRobotWhoseRequestsAreReplacedDoesNotStarve) {
   EXPECT_GT(new_robot.chunk_count, 0);
 }
 
-TEST_P(OverloadTest, RecoversFromSlowPolicyAlthoughCalibrationInputStaysSlow) {
+TEST_F(OverloadTest, RecoversFromSlowPolicyAlthoughCalibrationInputStaysSlow) {
   start_robots(1);
   run_for(2s);
   batch_base = 500ms;
@@ -189,7 +185,7 @@ TEST_P(OverloadTest, RecoversFromSlowPolicyAlthoughCalibrationInputStaysSlow) {
   EXPECT_TRUE(core->get_status(now).can_serve);
 }
 
-TEST_P(OverloadTest, CalibrationLeavesASlowWorkerIdleBetweenBatches) {
+TEST_F(OverloadTest, CalibrationLeavesASlowWorkerIdleBetweenBatches) {
   start_robots(1);
   run_for(1s);
   robots[0].is_running = false;
@@ -201,7 +197,7 @@ TEST_P(OverloadTest, CalibrationLeavesASlowWorkerIdleBetweenBatches) {
 }
 
 // 64 robots fit at the minimum rate of 5 Hz.
-TEST_P(OverloadTest, ReservesOfferedCapacityForOneHorizon) {
+TEST_F(OverloadTest, ReservesOfferedCapacityForOneHorizon) {
   start_robots(62);
   run_for(3s);
   EXPECT_FALSE(send_probe(add_robot()).has_capacity());
@@ -216,7 +212,7 @@ TEST_P(OverloadTest, ReservesOfferedCapacityForOneHorizon) {
   EXPECT_TRUE(reserve_capacity(add_robot()));
 }
 
-TEST_P(OverloadTest, ReloadedRateReachesTheRobots) {
+TEST_F(OverloadTest, ReloadedRateReachesTheRobots) {
   start_robots(10);
   run_for(1s);
   update_config({.rate_hz = 20}, /*max_batch=*/8);

@@ -10,27 +10,30 @@ namespace {
 
 using proto::GoLocal;
 
-// The parameter is has_fixed_start.
-class RequestHandlingTest : public testing::TestWithParam<bool>, public BrainHarness {
+class RequestHandlingTest : public testing::Test, public BrainHarness {
  protected:
-  Robot& add_first_robot() {
-    has_fixed_start = GetParam();
-    return add_robot();
-  }
   // Its chunk must start within kDelay.
   proto::UplinkMessage make_urgent_request() {
     proto::UplinkMessage message = make_request(robot);
-    if (!has_fixed_start) {
-      message.mutable_chunk_request()->set_max_delay_ns(kDelay.count());
-    }
+    message.mutable_chunk_request()->set_max_delay_ns(kDelay.count());
     return message;
   }
 
-  Robot& robot = add_first_robot();
+  Robot& robot = add_robot();
 };
-INSTANTIATE_TEST_SUITE_P(Sdks, RequestHandlingTest, testing::Bool());
 
-TEST_P(RequestHandlingTest, RepliesToUnknownRobotInOneRoundTrip) {
+TEST_F(RequestHandlingTest, RefusesAnSdkBeforeRelease030AndSaysWhy) {
+  proto::UplinkMessage request = make_request(robot);
+  request.mutable_chunk_request()->clear_max_delay_ns();
+  send_message(robot, request);
+  run_for(1s);
+  ASSERT_EQ(robot.replies.size(), 1);
+  EXPECT_EQ(robot.replies[0].go_local().reason(), GoLocal::REASON_INVALID_REQUEST);
+  EXPECT_EQ(robot.replies[0].go_local().detail(),
+            "the robot has an SDK before release 0.3.0; upgrade it");
+}
+
+TEST_F(RequestHandlingTest, RepliesToUnknownRobotInOneRoundTrip) {
   const proto::UplinkMessage request = make_request(robot);
   send_message(robot, request);
   run_for(11ms);
@@ -41,7 +44,7 @@ TEST_P(RequestHandlingTest, RepliesToUnknownRobotInOneRoundTrip) {
   EXPECT_EQ(Duration{chunk.schedule().hold_time_ns()}, 10ms);
 }
 
-TEST_P(RequestHandlingTest, ReassemblyTimeExcludesTimeInSocketBuffer) {
+TEST_F(RequestHandlingTest, ReassemblyTimeExcludesTimeInSocketBuffer) {
   proto::UplinkMessage message = make_request(robot);
   proto::Tensor& tensor = *message.mutable_chunk_request()->add_tensors();
   tensor.set_name("camera");
@@ -59,7 +62,7 @@ TEST_P(RequestHandlingTest, ReassemblyTimeExcludesTimeInSocketBuffer) {
   EXPECT_EQ(robot.replies[0].chunk().schedule().reassembly_time_us(), 3000);
 }
 
-TEST_P(RequestHandlingTest, IgnoresForgedReplayedAndStalePackets) {
+TEST_F(RequestHandlingTest, IgnoresForgedReplayedAndStalePackets) {
   const std::string packet = seal_message(robot, make_request(robot));
   std::string forged_packet = packet;
   forged_packet.back() ^= 1;
@@ -76,7 +79,7 @@ TEST_P(RequestHandlingTest, IgnoresForgedReplayedAndStalePackets) {
   }
 }
 
-TEST_P(RequestHandlingTest, RefusesInvalidRequestsBeforeCompute) {
+TEST_F(RequestHandlingTest, RefusesInvalidRequestsBeforeCompute) {
   using Request = proto::ChunkRequest;
   const std::pair<std::function<void(Request&)>, GoLocal::Reason> cases[] = {
       {[](Request& request) { request.mutable_grant()->set_epoch(6); },
@@ -112,7 +115,7 @@ TEST_P(RequestHandlingTest, RefusesInvalidRequestsBeforeCompute) {
   EXPECT_TRUE(batch_sizes.empty());
 }
 
-TEST_P(RequestHandlingTest, RefusesRequestThatCannotMeetItsStartTime) {
+TEST_F(RequestHandlingTest, RefusesRequestThatCannotMeetItsStartTime) {
   send_message(robot, make_request(robot));
   run_for(20ms);
   const std::string packet = seal_message(robot, make_urgent_request());
@@ -123,7 +126,7 @@ TEST_P(RequestHandlingTest, RefusesRequestThatCannotMeetItsStartTime) {
   EXPECT_EQ(batch_sizes.size(), 1);
 }
 
-TEST_P(RequestHandlingTest, WithholdsResultThatHasBecomeLate) {
+TEST_F(RequestHandlingTest, WithholdsResultThatHasBecomeLate) {
   batch_base = kDelay;
   send_message(robot, make_urgent_request());
   run_for(200ms);
@@ -132,7 +135,7 @@ TEST_P(RequestHandlingTest, WithholdsResultThatHasBecomeLate) {
   EXPECT_EQ(core->get_status(now).counters.late_result_count, 1);
 }
 
-TEST_P(RequestHandlingTest, NewerRequestReplacesTheWaitingOneAtItsQueuePosition) {
+TEST_F(RequestHandlingTest, NewerRequestReplacesTheWaitingOneAtItsQueuePosition) {
   update_config({}, /*max_batch=*/1);
   Robot& running_robot = add_robot();
   Robot& later_robot = add_robot();
@@ -148,7 +151,7 @@ TEST_P(RequestHandlingTest, NewerRequestReplacesTheWaitingOneAtItsQueuePosition)
   EXPECT_EQ(robot.accepted_sequence, message.chunk_request().sequence());
 }
 
-TEST_P(RequestHandlingTest, AddsOnlyChunkInFlightToCommittedMotion) {
+TEST_F(RequestHandlingTest, AddsOnlyChunkInFlightToCommittedMotion) {
   const struct {
     const char* name;
     Duration request_gap;
@@ -182,7 +185,7 @@ TEST_P(RequestHandlingTest, AddsOnlyChunkInFlightToCommittedMotion) {
   }
 }
 
-TEST_P(RequestHandlingTest, ReportsHungWorkerAndRecovers) {
+TEST_F(RequestHandlingTest, ReportsHungWorkerAndRecovers) {
   start_robots(3);
   run_for(1s);
   batch_base = 2s;
@@ -191,8 +194,7 @@ TEST_P(RequestHandlingTest, ReportsHungWorkerAndRecovers) {
   EXPECT_FALSE(send_probe(robot).is_stalled());
   run_for(250ms);
   EXPECT_TRUE(send_probe(robot).is_stalled());
-  // A released SDK does not read is_stalled, and must leave before its chunk expires.
-  EXPECT_EQ(send_probe(robot).can_serve(), !has_fixed_start);
+  EXPECT_TRUE(send_probe(robot).can_serve());
   run_for(600ms);
   EXPECT_FALSE(send_probe(robot).can_serve());
   EXPECT_EQ(robots[1].replies.back().go_local().schedule().handover(),
@@ -204,7 +206,7 @@ TEST_P(RequestHandlingTest, ReportsHungWorkerAndRecovers) {
 }
 
 // A sanitizer build also detects any overflow.
-TEST_P(RequestHandlingTest, ExtremeTimesCostOtherRobotsNoChunk) {
+TEST_F(RequestHandlingTest, ExtremeTimesCostOtherRobotsNoChunk) {
   using Request = proto::ChunkRequest;
   constexpr std::int64_t kLargeTime = Duration{std::chrono::years{70}}.count();
   start_robots(1);
@@ -228,14 +230,14 @@ TEST_P(RequestHandlingTest, ExtremeTimesCostOtherRobotsNoChunk) {
   EXPECT_NEAR(robots[1].chunk_count, 720, 1);
 }
 
-TEST_P(RequestHandlingTest, DoesNotMistakeOwnPauseForHungWorker) {
+TEST_F(RequestHandlingTest, DoesNotMistakeOwnPauseForHungWorker) {
   send_message(robot, make_request(robot));
   run_for(1ms);
   now += 2s;
   EXPECT_TRUE(send_probe(robot).can_serve());
 }
 
-TEST_P(RequestHandlingTest, RejectsARobotWhoseSiteIsNotConfigured) {
+TEST_F(RequestHandlingTest, RejectsARobotWhoseSiteIsNotConfigured) {
   Robot& other = add_robot(SiteId{7});
   send_message(other, make_request(other));
   run_for(100ms);
@@ -244,7 +246,7 @@ TEST_P(RequestHandlingTest, RejectsARobotWhoseSiteIsNotConfigured) {
   EXPECT_EQ(core->get_status(now).counters.rejected_packet_count, 1);
 }
 
-TEST_P(RequestHandlingTest, ServesWhileDrainingAndRequiresHandover) {
+TEST_F(RequestHandlingTest, ServesWhileDrainingAndRequiresHandover) {
   core->set_draining(now, true);
   send_message(robot, make_request(robot));
   run_for(20ms);
@@ -256,7 +258,7 @@ TEST_P(RequestHandlingTest, ServesWhileDrainingAndRequiresHandover) {
   EXPECT_EQ(core->get_status(now).robot_count, 0);
 }
 
-TEST_P(RequestHandlingTest, RecycledInputKeepsNothingOfItsEarlierRequest) {
+TEST_F(RequestHandlingTest, RecycledInputKeepsNothingOfItsEarlierRequest) {
   core->recycle_inputs({{.robot_id = RobotId{77},
                          .joint_positions = {1, 2, 3},
                          .tensors = {{.name = "camera", .data = "pixels"}},
@@ -270,7 +272,7 @@ TEST_P(RequestHandlingTest, RecycledInputKeepsNothingOfItsEarlierRequest) {
   EXPECT_FALSE(newest_input.task);
 }
 
-TEST_P(RequestHandlingTest, ForwardsSyncAndRelaysReply) {
+TEST_F(RequestHandlingTest, ForwardsSyncAndRelaysReply) {
   proto::UplinkMessage message;
   message.mutable_sync_request()->set_sync_id(9);
   send_message(robot, message);
@@ -285,7 +287,7 @@ TEST_P(RequestHandlingTest, ForwardsSyncAndRelaysReply) {
   EXPECT_EQ(robot.replies[0].sync_reply().sync_id(), 9);
 }
 
-TEST_P(RequestHandlingTest, DelaysPeriodicSyncUntilItsDeadlineOrAnotherCall) {
+TEST_F(RequestHandlingTest, DelaysPeriodicSyncUntilItsDeadlineOrAnotherCall) {
   const auto count_calls = [&] {
     return std::ranges::count_if(ledger_requests,
                                  [](const auto& entry) { return entry.second.has_robot_call(); });
@@ -306,7 +308,7 @@ TEST_P(RequestHandlingTest, DelaysPeriodicSyncUntilItsDeadlineOrAnotherCall) {
   EXPECT_EQ(count_calls(), 3);
 }
 
-TEST_P(RequestHandlingTest, StopsReplyingToRevokedKey) {
+TEST_F(RequestHandlingTest, StopsReplyingToRevokedKey) {
   robot.is_running = true;
   run_for(200ms);
   ASSERT_GT(robot.chunk_count, 0);
@@ -321,7 +323,7 @@ TEST_P(RequestHandlingTest, StopsReplyingToRevokedKey) {
   EXPECT_TRUE(robot.replies.empty());
 }
 
-TEST_P(RequestHandlingTest, HighestRestoredRevocationAppliesWithoutALeader) {
+TEST_F(RequestHandlingTest, HighestRestoredRevocationAppliesWithoutALeader) {
   core->restore_revocation(SiteId{}, RobotId{}, 1);
   core->restore_revocation(SiteId{}, RobotId{}, 0);
   reset_counts();
@@ -330,7 +332,7 @@ TEST_P(RequestHandlingTest, HighestRestoredRevocationAppliesWithoutALeader) {
   EXPECT_TRUE(robot.replies.empty());
 }
 
-TEST_P(RequestHandlingTest, RefusalsOnArrivalDoNotRaiseTheRequestRate) {
+TEST_F(RequestHandlingTest, RefusalsOnArrivalDoNotRaiseTheRequestRate) {
   send_message(robot, make_request(robot));
   run_for(100ms);
   core->handle_worker_failure(now, 0);

@@ -8,7 +8,6 @@ namespace {
 class BrainStatusTest : public testing::Test, public BrainHarness {
  protected:
   explicit BrainStatusTest(std::uint32_t worker_count = 1) : BrainHarness(worker_count) {
-    has_fixed_start = false;
   }
 
   BrainStatus run_one_robot(Duration call_time, Duration horizon) {
