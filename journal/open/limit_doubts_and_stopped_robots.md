@@ -11,4 +11,4 @@ a true one. Where a robot's record contradicts a resolution, the task gets an al
 - **A higher pick count.** The ledger [has lost confirmed picks](limit_old_disks.md), and its queued tasks may have run. Any work can repeat one.
 - **Fenced by a clone.** Two processes hold one key, and nothing shows which is the arm. If the fenced one booted again by itself, each would
   fence the other for ever.
-- **A newer SDK with older brains.** The brains are [released programs](limit_earlier_releases.md), which is why they are upgraded first.
+- **A newer SDK with older brains.** Released brains cannot change, which is why they are upgraded first.

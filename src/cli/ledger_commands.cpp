@@ -138,11 +138,9 @@ Result<> change_members(const GlobalOptions& options, LedgerSession& session,
                         bool accepts_no_fault_tolerance = false) {
   std::ranges::sort(member_ids);
   const Json members = member_ids;
-  Json body = {{"members", members}};
-  if (accepts_no_fault_tolerance) {
-    body["accept_no_fault_tolerance"] = true;  // Earlier releases refuse the field.
-  }
-  const auto accepted = session.client.post_json(session.path + "/members", body);
+  const auto accepted = session.client.post_json(
+      session.path + "/members",
+      {{"members", members}, {"accept_no_fault_tolerance", accepts_no_fault_tolerance}});
   RETURN_IF_ERROR(accepted);
   RETURN_IF_ERROR(session.wait_for_leader([&] {
     return !is_earlier_status(session.status, *accepted) &&

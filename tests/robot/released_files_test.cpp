@@ -22,7 +22,7 @@ TEST(ReleasedFilesTest, Version1JournalHoldsItsUnsavedOutcome) {
 }
 
 class ReleasedJournalTest : public testing::TestWithParam<std::string> {};
-INSTANTIATE_TEST_SUITE_P(Releases, ReleasedJournalTest, testing::Values("files_2", "files_3"));
+INSTANTIATE_TEST_SUITE_P(Releases, ReleasedJournalTest, testing::Values("files_2", "files_3", "files_4"));
 
 TEST_P(ReleasedJournalTest, HoldsItsSavedAndUnsavedOutcomes) {
   const JournalContents contents = parse_journal(read_fixture(GetParam() + "/journal"));
@@ -45,7 +45,7 @@ TEST_P(ReleasedJournalTest, HoldsTheGrip) {
 
 class ReleasedCredentialsTest : public testing::TestWithParam<std::string> {};
 INSTANTIATE_TEST_SUITE_P(Releases, ReleasedCredentialsTest,
-                         testing::Values("files_1", "files_2", "files_3"));
+                         testing::Values("files_1", "files_2", "files_3", "files_4"));
 
 TEST_P(ReleasedCredentialsTest, AreRead) {
   const auto credentials = parse_robot_credentials(read_fixture(GetParam() + "/north-7.toml"));

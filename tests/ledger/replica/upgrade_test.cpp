@@ -3,6 +3,7 @@
 
 #include "ledger/replica/outbox.h"
 #include "ledger/replica/test_cluster.h"
+#include "ledger/state/responses.h"
 #include "proto/site_state.pb.h"
 
 namespace fleetbrain {
@@ -12,13 +13,13 @@ using testing::Contains;
 using testing::ElementsAre;
 using testing::HasSubstr;
 
-// Brains 0 to 2 are replicas, and brains 3 and 4 forward. All start as version 1 builds.
+// Brains 0 to 2 are replicas, and brains 3 and 4 forward. All start as builds of version 4.
 class UpgradeTest : public testing::Test {
  protected:
   void SetUp() override {
     cluster.bootstrap_disks();
     for (std::uint32_t index = 0; index < 5; ++index) {
-      cluster.start_brain(index, kLedgerVersion1);
+      cluster.start_brain(index, kLedgerVersion4);
     }
     submit_tasks(cluster, 3, "old-", 20);
   }
@@ -79,12 +80,12 @@ class UpgradeTest : public testing::Test {
 TEST_F(UpgradeTest, ActivatesTheVersionOnceEveryMemberSupportsIt) {
   restart_brain(0, kMaxLedgerVersion);
   restart_brain(1, kMaxLedgerVersion);
-  restart_brain(2, kLedgerVersion1);
+  restart_brain(2, kLedgerVersion4);
   submit_tasks(cluster, 3, "mixed-", 3);
-  EXPECT_THAT(get_ledger_versions(), ElementsAre(1, 1, 1));
+  EXPECT_THAT(get_ledger_versions(), ElementsAre(4, 4, 4));
 
   restart_brain(2, kMaxLedgerVersion);
-  EXPECT_THAT(get_ledger_versions(), ElementsAre(4, 4, 4));
+  EXPECT_THAT(get_ledger_versions(), ElementsAre(5, 5, 5));
   submit_tasks(cluster, 3, "new-", 3);
   expect_tasks(cluster, 4, "old-", 20);
   expect_tasks(cluster, 4, "mixed-", 3);
@@ -94,24 +95,24 @@ TEST_F(UpgradeTest, ActivatesTheVersionOnceEveryMemberSupportsIt) {
 TEST_F(UpgradeTest, SilentMemberDelaysTheActivationSoThatItCanBeRolledBack) {
   restart_brain(0, kMaxLedgerVersion);
   restart_brain(1, kMaxLedgerVersion);
-  restart_brain(2, kLedgerVersion1);
+  restart_brain(2, kLedgerVersion4);
   const std::uint32_t follower_index = 1 - cluster.find_leader().value();
   ASSERT_LT(follower_index, 2);
-  restart_brain(follower_index, kLedgerVersion1);
+  restart_brain(follower_index, kLedgerVersion4);
   restart_brain(2, kMaxLedgerVersion);
   cluster.kill_brain(follower_index);
   cluster.run_for(5s);
-  restart_brain(follower_index, kLedgerVersion1);
-  EXPECT_THAT(get_ledger_versions(), ElementsAre(1, 1, 1));
+  restart_brain(follower_index, kLedgerVersion4);
+  EXPECT_THAT(get_ledger_versions(), ElementsAre(4, 4, 4));
   EXPECT_TRUE(cluster.is_converged());
 }
 
 TEST_F(UpgradeTest, DowngradedReplicaStopsAloneAndItsBrainStillForwards) {
   upgrade_replicas();
-  restart_brain(1, kLedgerVersion1);
+  restart_brain(1, kLedgerVersion4);
   EXPECT_EQ(cluster.get_status(1).role, ReplicaRole::kStopped);
   EXPECT_THAT(cluster.get_status(1).detail,
-              HasSubstr("ledger_version=5, and this build supports up to 1"));
+              HasSubstr("ledger_version=5, and this build supports up to 4"));
   submit_tasks(cluster, 1, "new-", 3);
 
   restart_brain(1, kMaxLedgerVersion);
@@ -123,7 +124,7 @@ TEST_F(UpgradeTest, RefusesToAddABrainThatIsKnownToBeTooOld) {
   submit_tasks(cluster, 3, "new-", 1);  // Advertises its version to the leader.
   const proto::LedgerResponse response = add_member(3);
   EXPECT_EQ(response.status(), proto::LedgerResponse::STATUS_CONFLICT);
-  EXPECT_THAT(response.error_message(), HasSubstr("brain 3 supports up to 1"));
+  EXPECT_THAT(response.error_message(), HasSubstr("brain 3 supports up to 4"));
 }
 
 TEST_F(UpgradeTest, AddedOldBrainGetsNoDataAndNoVoteUntilItIsUpgraded) {
@@ -134,8 +135,8 @@ TEST_F(UpgradeTest, AddedOldBrainGetsNoDataAndNoVoteUntilItIsUpgraded) {
   EXPECT_EQ(cluster.get_status(4).role, ReplicaRole::kRecovering);
   EXPECT_EQ(cluster.get_status(4).last_index, 0);
   EXPECT_EQ(cluster.get_status(leader_index).members.size(), 3);
-  EXPECT_THAT(cluster.get_status(leader_index).detail, HasSubstr("brain 4 supports up to 1"));
-  EXPECT_THAT(cluster.warnings, Contains(HasSubstr("brain 4 supports up to 1")));
+  EXPECT_THAT(cluster.get_status(leader_index).detail, HasSubstr("brain 4 supports up to 4"));
+  EXPECT_THAT(cluster.warnings, Contains(HasSubstr("brain 4 supports up to 4")));
 
   restart_brain(4, kMaxLedgerVersion);
   EXPECT_EQ(cluster.get_status(leader_index).members.size(), 4);
@@ -151,17 +152,30 @@ TEST_F(UpgradeTest, ForcedGenerationYieldsToARunningQuorumOfAnOlderVersion) {
   ASSERT_EQ(cluster.call_ledger(2, request).status(), proto::LedgerResponse::STATUS_OK);
   cluster.run_for(10s);
   ASSERT_EQ(cluster.get_status(2).role, ReplicaRole::kLeader);
-  ASSERT_GE(cluster.get_status(2).ledger_version, kLedgerVersion3);
+  ASSERT_GE(cluster.get_status(2).ledger_version, kMaxLedgerVersion);
 
   cluster.isolated_indices.clear();
   cluster.run_for(5s);
   EXPECT_EQ(cluster.get_status(2).role, ReplicaRole::kFollower);
-  EXPECT_THAT(get_ledger_versions(), ElementsAre(1, 1, 1));
+  EXPECT_THAT(get_ledger_versions(), ElementsAre(4, 4, 4));
   expect_tasks(cluster, 2, "old-", 20);
+}
+
+TEST_F(UpgradeTest, RefusesABrainBeforeRelease040AndNamesIt) {
+  restart_brain(2, kLedgerVersion3);
+  restart_brain(3, kLedgerVersion3);
+  const std::string reason = "runs a release before 0.4.0";
+  EXPECT_THAT(cluster.get_status(cluster.find_leader().value()).detail,
+              HasSubstr("brain 2 " + reason));
+  EXPECT_FALSE(is_ok(cluster.call_ledger(3, make_submit_request("refused"))));
+  EXPECT_THAT(cluster.warnings, Contains(HasSubstr("brain 3 " + reason)));
+  EXPECT_EQ(cluster.call_ledger(4, make_get_request("refused")).status(),
+            proto::LedgerResponse::STATUS_NOT_FOUND);
 }
 
 TEST_F(UpgradeTest, CountsEachMessageOfAnotherVersionAndLogsTheFirst) {
   proto::PeerMessage message;
+  message.set_max_ledger_version(kMaxLedgerVersion);
   message.add_items()->set_site_id(TestCluster::kSiteId.value);
   for (const std::uint32_t format_version : {7U, 7U, kPeerFormatVersion}) {
     message.set_format_version(format_version);

@@ -22,11 +22,11 @@ proto::LedgerRequest make_cancellation(const std::string& task_id) {
 
 class WriteCopyTest : public testing::Test {
  protected:
-  void start_site(std::uint32_t replica_version = kMaxLedgerVersion) {
+  void start_site() {
     cluster.get_config()->tasks.max_queued_tasks = 2;
     cluster.bootstrap_disks();
     for (std::uint32_t index = 0; index <= kForwarder; ++index) {
-      cluster.start_brain(index, index == kForwarder ? kMaxLedgerVersion : replica_version);
+      cluster.start_brain(index);
     }
     submit_tasks(cluster, kForwarder, "a", 1);
     cluster.run_for(1s);

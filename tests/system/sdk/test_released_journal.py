@@ -13,7 +13,7 @@ ITEM_WIDTH = 0.045
 
 
 @pytest.mark.parametrize(("fixture", "recorded_command"),
-                         [("files_2", 0.030001), ("files_3", 0.029846)])
+                         [("files_2", 0.030001), ("files_3", 0.029846), ("files_4", 0.03)])
 def test_upgraded_sdk_keeps_the_attempt_and_the_grip(
         cluster: LocalCluster, fixture: str, recorded_command: float) -> None:
     _, journal_path = enroll_robot(cluster)
