@@ -62,8 +62,7 @@ void write_replica(JsonWriter& writer, BrainId brain_id, const proto::LedgerResp
       .add_number_or_null("applied_index", has_report, report.applied_index())
       .add_number_or_null("ledger_version", has_report && report.role() != "stopped",
                           report.ledger_version())
-      .add_number_or_null("max_ledger_version", has_report,
-                          report.max_ledger_version())
+      .add_number_or_null("max_ledger_version", has_report, report.max_ledger_version())
       .add_string_or_null("detail", has_report ? report.detail() : response.error_message());
   write_ids(writer, "quarantined_stores", report.quarantined_stores());
   writer.end_object();

@@ -218,8 +218,7 @@ Result<> read_counts(ApiHandler& api, const RouteRequest& request, HttpCallback 
     RETURN_IF_ERROR(time_zone);
     encode_time_zone(*time_zone, *call.mutable_read_counts());
   }
-  api.call_ledger(request.now, std::move(call), std::move(callback),
-                  render_counts);
+  api.call_ledger(request.now, std::move(call), std::move(callback), render_counts);
   return {};
 }
 

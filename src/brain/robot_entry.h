@@ -66,8 +66,8 @@ enum class ShedRank : std::uint8_t { kIdle, kActive, kTask };
 // What a robot's newest request asks of the brain.
 struct RobotDemand {
   bool is_active = true;
-  bool is_held = false;          // It needs no worker.
-  bool is_refused = false;       // The policy has refused its input, or it awaits a trial.
+  bool is_held = false;     // It needs no worker.
+  bool is_refused = false;  // The policy has refused its input, or it awaits a trial.
   ShedRank shed_rank = ShedRank::kIdle;
   std::size_t layout_hash = 0;                                   // See QueuedRequest.
   double max_rate_hz = std::numeric_limits<double>::infinity();  // What its link allows.

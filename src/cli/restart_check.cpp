@@ -55,9 +55,8 @@ bool may_vote(const SiteConfig* site, const SiteReplicas& replicas, BrainId brai
 bool has_link(const SiteReplicas& replicas, std::uint32_t first_id, std::uint32_t second_id) {
   const Json& first_ids = replicas.at(first_id).at("connected_members");
   const Json& second_ids = replicas.at(second_id).at("connected_members");
-  return first_id == second_id ||
-         (std::count(first_ids.begin(), first_ids.end(), second_id) > 0 &&
-          std::count(second_ids.begin(), second_ids.end(), first_id) > 0);
+  return first_id == second_id || (std::count(first_ids.begin(), first_ids.end(), second_id) > 0 &&
+                                   std::count(second_ids.begin(), second_ids.end(), first_id) > 0);
 }
 
 // Whether `count` of `member_ids` all have links to each other.

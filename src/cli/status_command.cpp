@@ -66,7 +66,8 @@ Json summarize_ledger(const SiteConfig& site, const Json& brains) {
       if (replica.at("site") != site.name) {
         continue;
       }
-      health_by_brain[BrainId{brain.at("id").get<std::uint32_t>()}] = replica.value("healthy", false);
+      health_by_brain[BrainId{brain.at("id").get<std::uint32_t>()}] =
+          replica.value("healthy", false);
       const GenerationAndTerm term{replica.value("generation", 0U), replica.at("term")};
       if (replica.at("role") == "leader" && term >= leader_term) {
         leader_id = brain.at("id");

@@ -46,9 +46,9 @@ void BrainHarness::update_config(const ControlConfig& control, std::uint32_t max
 
 BrainHarness::Robot& BrainHarness::add_robot(SiteId site_id) {
   const RobotIdentity identity{site_id, RobotId{static_cast<std::uint32_t>(robots.size())}};
-  robots.push_back({identity,
-                    Channel(ChannelRole::kRobot, identity,
-                            derive_robot_key(kClusterSecret, identity), random_, uplink_)});
+  robots.push_back(
+      {identity, Channel(ChannelRole::kRobot, identity, derive_robot_key(kClusterSecret, identity),
+                         random_, uplink_)});
   return robots.back();
 }
 

@@ -36,8 +36,8 @@ class BrainHarness : public BrainEnvironment {
     std::optional<InputEffect> effect;  // Also applies when a calibration replays its input.
     BrainTime next_request_time;
     BrainTime invited_time = BrainTime::max();
-    std::vector<BrainTime> request_times;              // By the sequence's counter.
-    std::vector<proto::DownlinkMessage> replies;       // Without invitations.
+    std::vector<BrainTime> request_times;         // By the sequence's counter.
+    std::vector<proto::DownlinkMessage> replies;  // Without invitations.
     int chunk_count = 0;
     int go_local_count = 0;
     int late_chunk_count = 0;

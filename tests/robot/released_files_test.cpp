@@ -22,7 +22,8 @@ TEST(ReleasedFilesTest, Version1JournalHoldsItsUnsavedOutcome) {
 }
 
 class ReleasedJournalTest : public testing::TestWithParam<std::string> {};
-INSTANTIATE_TEST_SUITE_P(Releases, ReleasedJournalTest, testing::Values("files_2", "files_3", "files_4"));
+INSTANTIATE_TEST_SUITE_P(Releases, ReleasedJournalTest,
+                         testing::Values("files_2", "files_3", "files_4"));
 
 TEST_P(ReleasedJournalTest, HoldsItsSavedAndUnsavedOutcomes) {
   const JournalContents contents = parse_journal(read_fixture(GetParam() + "/journal"));

@@ -97,7 +97,8 @@ Duration RequestPlanner::get_period(const RobotService& robot) const {
 // A request that precedes the reply to its predecessor ages by the batch time's jitter. One that
 // follows the reply waits for the next worker.
 bool RequestPlanner::awaits_replies(const RobotService& robot) const {
-  return !robot.demand.is_held && likely_batch_time_ >= get_period(robot) && wait_time_ <= late_batch_time_ - batch_time_;
+  return !robot.demand.is_held && likely_batch_time_ >= get_period(robot) &&
+         wait_time_ <= late_batch_time_ - batch_time_;
 }
 
 Duration RequestPlanner::get_guard_time(const RobotService& robot) const {
@@ -106,8 +107,8 @@ Duration RequestPlanner::get_guard_time(const RobotService& robot) const {
 }
 
 bool RequestPlanner::needs_invitation(const RobotService& robot) const {
-  return !robot.demand.is_held &&
-         !admission_.get_rates().is_link_limited(robot) && !awaits_replies(robot) &&
+  return !robot.demand.is_held && !admission_.get_rates().is_link_limited(robot) &&
+         !awaits_replies(robot) &&
          wait_time_ - get_lead_time(robot) >
              scale_duration(admission_.get_control().horizon, kMinInvitationGain);
 }

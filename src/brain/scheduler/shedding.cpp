@@ -109,8 +109,7 @@ void SheddingPlan::exchange_robots() {
   const RobotService& candidate = *target->shed.back();
   const ShedRank served_rank = source->served.back()->demand.shed_rank;
   const bool is_unfair = source->get_served_fraction(-1) >= target->get_served_fraction(1);
-  if (candidate.demand.shed_rank > served_rank ||
-      (served_rank == ShedRank::kIdle && is_unfair)) {
+  if (candidate.demand.shed_rank > served_rank || (served_rank == ShedRank::kIdle && is_unfair)) {
     change_state(*target, ServiceState::kServed);
     change_state(*source, ServiceState::kShed);
   }

@@ -86,7 +86,6 @@ class ReplicaStore : public raft::LogReader, public StateStore {
   absl::btree_map<std::string, std::optional<std::string>, std::less<>> changes_;
 };
 
-
 // Calls `visitor` with each pair of SnapshotChunk.records. Returns false if they are malformed.
 [[nodiscard]] bool visit_records(
     std::string_view records,

@@ -39,8 +39,7 @@ std::uint32_t ServiceHost::get_common_ledger_version(BrainTime now) const {
   std::uint32_t version = context_.options.max_ledger_version;
   for (const raft::MemberStatus& member : raft_.get_status(now).members) {
     if (member.id != context_.brain_id) {
-      version = std::min(
-          version, context_.peer_versions.find_version(now, member.id).value_or(0));
+      version = std::min(version, context_.peer_versions.find_version(now, member.id).value_or(0));
     }
   }
   return std::max(version, kMinPeerLedgerVersion);

@@ -69,8 +69,7 @@ TEST_F(InvitationTest, ShortBatchesNeedNoInvitation) {
   EXPECT_EQ(std::ranges::count(robots, 0, &Robot::invitation_count), robots.size());
 }
 
-class SaturatedDemandTest : public InvitationTest,
-                            public testing::WithParamInterface<int> {};
+class SaturatedDemandTest : public InvitationTest, public testing::WithParamInterface<int> {};
 
 TEST_P(SaturatedDemandTest, CoversEveryRobot) {
   start_fleet(GetParam(), proto::ACTIVITY_IDLE);

@@ -7,8 +7,7 @@ namespace {
 
 class BrainStatusTest : public testing::Test, public BrainHarness {
  protected:
-  explicit BrainStatusTest(std::uint32_t worker_count = 1) : BrainHarness(worker_count) {
-  }
+  explicit BrainStatusTest(std::uint32_t worker_count = 1) : BrainHarness(worker_count) {}
 
   BrainStatus run_one_robot(Duration call_time, Duration horizon) {
     update_config({.horizon = horizon}, /*max_batch=*/1);
