@@ -6,11 +6,12 @@ with 10 submissions and 15 cancellations. This build serves that store, and veri
 
 from case_harness import finish_case, require_condition
 from cluster_harness import SITE, Cluster, summarize_command
+from stored_files_harness import load_stored_files
 
 early_ids = cancelled_ids = [f"early-{index}" for index in range(15)]
 late_ids = [f"late-{index}" for index in range(10)]
 cluster = Cluster(1)
-cluster.load_stored_files("verify_accepts_missing_tasks")
+load_stored_files(cluster, "verify_accepts_missing_tasks")
 cluster.start_brains()
 tasks = cluster.read_tasks()
 missing_count = len({*early_ids, *late_ids} - set(tasks))

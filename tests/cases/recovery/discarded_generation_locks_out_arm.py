@@ -8,9 +8,10 @@ and the arm start from those files.
 from case_harness import finish_case, wait_until
 from cluster_harness import Cluster
 from recovery_support import start_suction_arms
+from stored_files_harness import load_stored_files
 
 cluster = Cluster(3)
-cluster.load_stored_files("discarded_generation_locks_out_arm")
+load_stored_files(cluster, "discarded_generation_locks_out_arm")
 cluster.start_brains()
 start_suction_arms(cluster, 0)
 (task_id,) = cluster.submit_tasks("probe", 1)

@@ -10,9 +10,10 @@ import time
 from case_harness import finish_case
 from cluster_harness import Cluster
 from recovery_support import restore_backup, start_suction_arms
+from stored_files_harness import load_stored_files
 
 cluster = Cluster(3)
-cluster.load_stored_files("first_sdk_journal_repeats_picks_in_feed")
+load_stored_files(cluster, "first_sdk_journal_repeats_picks_in_feed")
 cursor = (cluster.directory / "cursor.txt").read_text()
 restore_backup(cluster, "north.backup")
 start_suction_arms(cluster, 0)

@@ -18,9 +18,10 @@ from recovery_support import (
     restore_backup,
     start_suction_arms,
 )
+from stored_files_harness import load_stored_files
 
 cluster = Cluster(3, settings={"permit_duration_s": 2})
-cluster.load_stored_files("late_robot_hides_picks_after_upgrade")
+load_stored_files(cluster, "late_robot_hides_picks_after_upgrade")
 add_task_settings(cluster, max_permit_duration_s=2)
 cluster.start_brains()
 time.sleep(3)

@@ -10,10 +10,11 @@ import time
 from case_harness import IS_CONTROL, finish_case, wait_until
 from cluster_harness import SITE, Cluster
 from recovery_support import read_site_status, restore_backup, resume_site, start_suction_arms
+from stored_files_harness import load_stored_files
 
 task_ids = [f"order-{index}" for index in range(3)]
 cluster = Cluster(3)
-cluster.load_stored_files("newer_backup_has_foreign_ledger_id")
+load_stored_files(cluster, "newer_backup_has_foreign_ledger_id")
 cluster.start_brains()
 time.sleep(3)
 cluster.run_command("ledger", "backup", SITE, "upgraded.backup")

@@ -1,6 +1,6 @@
 """A slow clock at the upgrade to ledger version 4 must not get new tasks purged (OPS-17, CTL-2).
 
-A site of release 0.3.0 has picked a task with a correct clock. Its brain starts with this release and
+A site of release 0.3.0 has picked a task at the right time. Its brain starts with this release and
 a clock that is 100 days behind the site's newest write, and four tasks are picked. With the clock
 corrected, `ledger archive` runs at retention_days = 90, and a client repeats its submission.
 """
@@ -16,9 +16,10 @@ from recovery_support import (
     list_repeated_tasks,
     start_suction_arms,
 )
+from stored_files_harness import load_stored_files
 
 cluster = Cluster(1)
-cluster.load_stored_files("purge_after_slow_clock_at_upgrade")
+load_stored_files(cluster, "purge_after_slow_clock_at_upgrade")
 add_task_settings(cluster, retention_days=90)
 store_age_s = int(time.time()) - int((cluster.directory / "unix_time.txt").read_text())
 cluster.start_brain(0, launcher=create_clock_launcher(cluster, -store_age_s - 100 * DAY_S))

@@ -272,6 +272,8 @@ TEST_F(PlacementTest, CountsUnrecordedRobotsOfARefusingOwner) {
   report.set_capacity_hz(1000);
   report.set_can_serve(true);
   report.set_robot_count(300);
+  report.set_active_robot_count(300);
+  report.set_demand_hz(3000);
   placement.handle_load_report(now, report);
   EXPECT_TRUE(placement.decide_placement(now, RobotId{0}, {.is_refused = true}).move_to_standby);
 }

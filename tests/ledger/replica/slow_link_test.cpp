@@ -128,6 +128,7 @@ TEST_F(SlowLinkTest, SilenceOfTheLeaderEndsTheWaitForItsMessage) {
   cluster.kill_brain(leader);
   proto::PeerMessage announcement;
   announcement.set_format_version(1);
+  announcement.set_max_ledger_version(kMaxLedgerVersion);
   announcement.set_next_message_bytes(1 << 20);
   for (const std::uint32_t offset : {1, 2}) {
     cluster.get_node((leader + offset) % 3)

@@ -162,11 +162,13 @@ TEST_F(UpgradeTest, ForcedGenerationYieldsToARunningQuorumOfAnOlderVersion) {
 }
 
 TEST_F(UpgradeTest, RefusesABrainBeforeRelease040AndNamesIt) {
-  restart_brain(2, kLedgerVersion3);
   restart_brain(3, kLedgerVersion3);
   const std::string reason = "runs a release before 0.4.0";
-  EXPECT_THAT(cluster.get_status(cluster.find_leader().value()).detail,
-              HasSubstr("brain 2 " + reason));
+  proto::LedgerRequest status_request;
+  status_request.mutable_admin_request()->set_brain_id(3);
+  status_request.mutable_admin_request()->mutable_get_status();
+  EXPECT_THAT(cluster.call_ledger(0, status_request).error_message(),
+              HasSubstr("brain 3 " + reason));
   EXPECT_FALSE(is_ok(cluster.call_ledger(3, make_submit_request("refused"))));
   EXPECT_THAT(cluster.warnings, Contains(HasSubstr("brain 3 " + reason)));
   EXPECT_EQ(cluster.call_ledger(4, make_get_request("refused")).status(),

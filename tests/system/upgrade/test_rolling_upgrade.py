@@ -1,4 +1,4 @@
-"""Upgrades a working cluster of the previous release, one brain at a time: scripts/test_upgrade.sh."""
+"""Upgrades a working cluster of the last release, one brain at a time: scripts/test_upgrade.sh."""
 
 import http.client
 import itertools
