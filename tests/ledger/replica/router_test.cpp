@@ -43,6 +43,7 @@ TEST_F(RouterTest, ReplacesASilentLeaderByOneOfALowerTerm) {
   cluster.kill_brain(kSilentLeader);
   proto::PeerMessage message;
   message.set_format_version(kPeerFormatVersion);
+  message.set_max_ledger_version(kMaxLedgerVersion);
   proto::PeerItem& item = *message.add_items();
   item.set_site_id(TestCluster::kSiteId.value);
   item.mutable_leader_info()->set_term(cluster.get_status(leader).term + 10);

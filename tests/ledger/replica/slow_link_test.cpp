@@ -43,6 +43,7 @@ class SlowLinkTest : public testing::TestWithParam<int> {
     const auto deliver_message = [&](std::uint32_t next_message_bytes) {
       proto::PeerMessage message;
       message.set_format_version(1);
+      message.set_max_ledger_version(kMaxLedgerVersion);
       message.set_next_message_bytes(next_message_bytes);
       for (const std::uint32_t offset : {1, 2}) {
         cluster.get_node((leader + offset) % 3)

@@ -167,8 +167,12 @@ TEST_F(UpgradeTest, RefusesABrainBeforeRelease040AndNamesIt) {
   proto::LedgerRequest status_request;
   status_request.mutable_admin_request()->set_brain_id(3);
   status_request.mutable_admin_request()->mutable_get_status();
-  EXPECT_THAT(cluster.call_ledger(0, status_request).error_message(),
-              HasSubstr("brain 3 " + reason));
+  std::string detail;
+  cluster.submit_request(0, status_request, 700ms, [&](const proto::LedgerResponse& response) {
+    detail = response.error_message();
+  });
+  cluster.run_for(1s);
+  EXPECT_THAT(detail, HasSubstr("brain 3 " + reason));
   EXPECT_FALSE(is_ok(cluster.call_ledger(3, make_submit_request("refused"))));
   EXPECT_THAT(cluster.warnings, Contains(HasSubstr("brain 3 " + reason)));
   EXPECT_EQ(cluster.call_ledger(4, make_get_request("refused")).status(),
