@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -19,6 +20,9 @@ struct PolicyTask {
   bool has_permit = false;  // Without it the robot refuses a new grasp.
 };
 
+// The tensors of one observation, with its images as arrays.
+using SharedTensors = std::shared_ptr<const std::vector<Tensor>>;
+
 // One robot's request for a chunk.
 struct PolicyInput {
   SiteId site_id;
@@ -37,6 +41,12 @@ struct PolicyInput {
   // The rest of the robot's previous chunk, for real-time chunking. Its first waypoint is at the
   // start of the new chunk. It has no positions if none remains, and may have no velocities.
   Trajectory previous_plan;
+  // Replaces `tensors` if the observation has images or is large.
+  SharedTensors decoded_tensors;
+
+  [[nodiscard]] const std::vector<Tensor>& get_tensors() const {
+    return decoded_tensors ? *decoded_tensors : tensors;
+  }
 };
 
 // Why one input of a batch got no chunk.
@@ -48,7 +58,7 @@ struct InputFault {
 };
 
 // The policy on one accelerator. A brain creates one instance per worker and calls it from that
-// worker's thread only.
+// worker's thread, unless a method says otherwise.
 class Policy {
  public:
   virtual ~Policy() = default;
@@ -62,6 +72,11 @@ class Policy {
   // fails the worker. Without inputs, it runs the model once on an example of its own.
   virtual Result<> compute_chunks(std::span<const PolicyInput> inputs,
                                   std::span<Trajectory> chunks) = 0;
+
+  // Names the decoded_tensors that the next compute_chunks will probably get, so that their
+  // transfer can overlap the running batch. After a call with `is_final`, further calls concern the
+  // batch that follows it. Called from any thread, and must not block.
+  virtual void predict_batch(std::span<const SharedTensors> /*tensors*/, bool /*is_final*/) {}
 
   // Describes the empty chunks of the newest successful compute_chunks. Valid until the next call.
   [[nodiscard]] virtual std::span<const InputFault> get_input_faults() const { return {}; }

@@ -172,6 +172,14 @@ void BrainCore::handle_batch_completion(BrainTime now, std::size_t worker_index,
   implementation_->detect_pause(now);
   implementation_->scheduler.get_dispatcher().handle_batch_completion(now, worker_index, chunks,
                                                                       delivery_delay, faults);
+  implementation_->scheduler.get_decoding().handle_queue_change(now);
+}
+
+void BrainCore::handle_decoding_completion(BrainTime now, std::size_t decoder_index,
+                                           Result<SharedTensors> tensors) {
+  implementation_->detect_pause(now);
+  implementation_->scheduler.get_decoding().handle_completion(now, decoder_index,
+                                                              std::move(tensors));
 }
 
 void BrainCore::recycle_inputs(std::vector<PolicyInput> inputs) {
@@ -226,6 +234,10 @@ void BrainCore::set_draining(BrainTime now, bool is_draining) {
 void BrainCore::restore_revocation(SiteId site_id, RobotId robot_id,
                                    std::uint32_t min_key_generation) {
   implementation_->channels.add_revocation(make_robot_key(site_id, robot_id), min_key_generation);
+}
+
+void BrainCore::set_decoding_limits(const DecodingLimits& limits) {
+  implementation_->scheduler.get_decoding().set_limits(limits);
 }
 
 void BrainCore::set_driver_limits(const DriverLimits& limits) {

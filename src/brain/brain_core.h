@@ -42,6 +42,9 @@ class BrainCore {
                                const Result<std::vector<Trajectory>>& chunks,
                                Duration delivery_delay = {},
                                std::span<const InputFault> faults = {});
+  // Answers BrainEnvironment::start_decoding. An Error refuses that one request.
+  void handle_decoding_completion(BrainTime now, std::size_t decoder_index,
+                                  Result<SharedTensors> tensors);
   // Optional: returns the argument of BrainEnvironment::start_batch, so that its memory is reused.
   void recycle_inputs(std::vector<PolicyInput> inputs);
   void handle_ledger_response(BrainTime now, std::uint64_t request_id,
@@ -56,6 +59,8 @@ class BrainCore {
   void set_draining(BrainTime now, bool is_draining);
   // Applies a revocation from before the start, until the site's leader sends its list.
   void restore_revocation(SiteId site_id, RobotId robot_id, std::uint32_t min_key_generation);
+  // Call it before the first packet.
+  void set_decoding_limits(const DecodingLimits& limits);
   void set_driver_limits(const DriverLimits& limits);
   [[nodiscard]] const BrainCounters& get_counters() const;
   [[nodiscard]] BrainStatus get_status(BrainTime now) const;

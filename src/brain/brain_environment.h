@@ -5,6 +5,7 @@
 #include <limits>
 #include <vector>
 
+#include "brain/request_context.h"
 #include "fleetbrain/policy.h"
 #include "proto/ledger.pb.h"
 #include "support/common/datagram.h"
@@ -21,10 +22,23 @@ struct DriverLimits {
   // The retry_after of a shed robot, which bounds the time from its readmission to its next
   // request. PacketLimit raises it.
   Duration shed_retry_time = 400ms;
+  std::size_t max_batch_size = SIZE_MAX;  // What a worker's memory for images allows. Above 0.
 
   [[nodiscard]] double get_request_capacity_hz() const {
     return std::max(capacity_hz - probe_rate_hz, capacity_hz / 2);
   }
+};
+
+// A driver's resources for images.
+struct DecodingLimits {
+  std::size_t decoder_count = 0;  // With 0, the policy gets all tensors as they have arrived.
+  std::size_t max_batch_bytes = SIZE_MAX;  // Decoded, of one worker.
+};
+
+// A robot's jobs run one at a time and in the order of its requests, of which some may be skipped.
+struct DecodingJob {
+  RobotKey robot_key = 0;
+  std::vector<Tensor> tensors;
 };
 
 struct QuarantineEvent {
@@ -39,6 +53,18 @@ class BrainEnvironment : public DatagramSink {
  public:
   // Runs the policy on an idle worker. Answer with BrainCore::handle_batch_completion.
   virtual void start_batch(std::size_t worker_index, std::vector<PolicyInput> inputs) = 0;
+  // The next four are called only if DecodingLimits::decoder_count is above 0.
+  // Returns the memory that a request needs once it is decoded; 0 if it needs no decoder.
+  [[nodiscard]] virtual Result<std::size_t> count_decoded_bytes(
+      std::span<const Tensor> /*tensors*/) const {
+    return std::size_t{0};
+  }
+  // Runs the job on an idle decoder. Answer with BrainCore::handle_decoding_completion.
+  virtual void start_decoding(std::size_t /*decoder_index*/, DecodingJob&& /*job*/) {}
+  // The worker's next batch will probably consist of these.
+  virtual void predict_batch(std::size_t /*worker_index*/,
+                             std::span<const SharedTensors> /*tensors*/) {}
+  virtual void observe_refused_images(RobotKey /*robot_key*/, const Error& /*error*/) {}
   // Passes the request to this brain's LedgerNode. Answer, if at all, with
   // BrainCore::handle_ledger_response.
   virtual void submit_ledger_request(std::uint64_t request_id, proto::LedgerRequest request) = 0;

@@ -63,6 +63,9 @@ struct BrainStatus {
   Duration required_horizon{};
   std::string slow_policy_description;
   Duration hold_time_p99{};
+  // See DecodingMeter.
+  Duration decoding_time{};
+  double decoding_capacity_hz = 0;
   BrainCounters counters;
   VersionMismatches version_mismatches;
   BulkLoad bulk_load;

@@ -40,7 +40,8 @@ struct RequestContext {
   Duration margin{};
   BrainTime origin_time;  // When the first packet would have arrived without any queueing.
   BrainTime first_packet_time;
-  BrainTime arrival_time;
+  BrainTime arrival_time;               // In the queue.
+  Duration decoding_time{};             // From the last packet to arrival_time.
   std::uint32_t extra_reply_count = 0;  // Copies of the chunk, for a lossy link.
 
   // The start delay of a chunk that is probably sent by `likely_time`, and almost certainly by
@@ -50,6 +51,7 @@ struct RequestContext {
                                     std::min(safe_time - origin_time + margin, coverage));
     return std::clamp(delay, min_delay, max_delay);
   }
+  [[nodiscard]] BrainTime get_last_packet_time() const { return arrival_time - decoding_time; }
   // The last time at which a chunk can be sent, and at which it prevents fallback.
   [[nodiscard]] BrainTime get_deadline() const { return origin_time + max_delay - min_margin; }
   [[nodiscard]] BrainTime get_coverage_deadline() const {

@@ -104,6 +104,7 @@ class BrainServer {
       RETURN_IF_ERROR(policy);
       options.policies.push_back(*std::move(policy));
     }
+    options.decoding_limits = get_decoding_limits(config_.file, brain.id);
     options.submit_ledger_requests =
         std::bind_front(&RobotCallForwarder::post_requests, &robot_calls_);
     options.min_key_generations = ledger_.load_recorded_key_generations();

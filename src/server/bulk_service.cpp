@@ -2,11 +2,11 @@
 
 #include <poll.h>
 #include <pthread.h>
-#include <sched.h>
 
 #include <algorithm>
 
 #include "server/gcrypt_decryptor.h"
+#include "server/memory_limit.h"
 #include "server/required_thread.h"
 #include "support/common/check.h"
 #include "support/common/timespec.h"
@@ -14,7 +14,7 @@
 namespace fleetbrain {
 namespace {
 
-constexpr int kMaxShardCount = 8;
+constexpr std::size_t kMaxShardCount = 8;
 // While a message is incomplete, its packets are collected for this long for each wake-up.
 constexpr Duration kMaxReadInterval = 2ms;
 // 10 Gbit/s. The kernel charges a socket's buffer about twice a packet's size.
@@ -30,10 +30,7 @@ constexpr double kMaxMergedUtilization = 0.65;
 }  // namespace
 
 std::uint32_t choose_bulk_shard_count() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof(cores), &cores) == 0
-             ? std::min(CPU_COUNT(&cores), kMaxShardCount)
-             : kMaxShardCount;
+  return static_cast<std::uint32_t>(std::min(count_usable_cores(), kMaxShardCount));
 }
 
 BulkService::BulkService(std::vector<std::unique_ptr<DatagramSocket>> sockets,

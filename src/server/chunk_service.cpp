@@ -37,6 +37,13 @@ void set_polling(const FileDescriptor& epoll_descriptor, const DatagramSocket& s
                    socket.get_descriptor(), EPOLLIN);
 }
 
+void log_refusal(RobotKey robot_key, const std::string& message) {
+  log_event(LogLevel::kWarning, "policy_refused_request",
+            {{"site_id", get_site_id(robot_key).value},
+             {"robot_id", get_robot_id(robot_key).value},
+             {"error", message}});
+}
+
 // Reuses the memory of `chunks`, which can have more elements than `inputs` afterwards.
 std::span<const InputFault> compute_chunks(Policy& policy, const std::vector<PolicyInput>& inputs,
                                            Result<std::vector<Trajectory>>& chunks) {
@@ -53,10 +60,8 @@ std::span<const InputFault> compute_chunks(Policy& policy, const std::vector<Pol
     return {};
   }
   for (const InputFault& fault : policy.get_input_faults()) {
-    log_event(LogLevel::kWarning, "policy_refused_request",
-              {{"site_id", inputs[fault.input_index].site_id.value},
-               {"robot_id", inputs[fault.input_index].robot_id.value},
-               {"error", fault.message}});
+    const PolicyInput& input = inputs[fault.input_index];
+    log_refusal(make_robot_key(input.site_id, input.robot_id), fault.message);
   }
   return policy.get_input_faults();
 }
@@ -78,9 +83,12 @@ ChunkService::ChunkService(ChunkServiceOptions options)
       core_(read_brain_clock(), options_.config, options_.brain_id, options_.cluster_secrets,
             generate_secret_key(), *this),
       wakeup_descriptor_(eventfd(1, EFD_NONBLOCK | EFD_CLOEXEC)),
-      epoll_descriptor_(epoll_create1(EPOLL_CLOEXEC)) {
+      epoll_descriptor_(epoll_create1(EPOLL_CLOEXEC)),
+      decoding_pool_(options_.decoding_limits, workers_.size(),
+                     std::bind_front(&ChunkService::handle_decoding_completion, this)) {
   // The threads wait for the end of the construction.
   const std::lock_guard lock(mutex_);
+  core_.set_decoding_limits(options_.decoding_limits);
   for (const MinKeyGeneration& generation : options_.min_key_generations) {
     core_.restore_revocation(generation.site_id, generation.robot_id, generation.value);
   }
@@ -160,6 +168,15 @@ void ChunkService::send_datagram(const Endpoint& destination, std::string_view p
 
 void ChunkService::start_batch(std::size_t worker_index, std::vector<PolicyInput> inputs) {
   Worker& worker = workers_.at(worker_index);
+  std::vector<SharedTensors> tensors;
+  for (const PolicyInput& input : inputs) {
+    if (input.decoded_tensors) {
+      tensors.push_back(input.decoded_tensors);
+    }
+  }
+  if (!tensors.empty()) {
+    worker.policy->predict_batch(tensors, /*is_final=*/true);
+  }
   worker.batch = std::move(inputs);
   worker.is_busy = true;
   worker.wakeup.notify_one();
@@ -196,6 +213,31 @@ void ChunkService::handle_bulk_output(const BulkOutput& output) {
   }
   core_.handle_bulk_output(now, output.shard_index, output.receiver);
   finish_events(now);
+}
+
+void ChunkService::handle_decoding_completion(std::size_t decoder_index,
+                                              Result<SharedTensors> tensors) {
+  const std::lock_guard lock(mutex_);
+  if (is_stopping_) {
+    return;
+  }
+  const BrainTime now = read_brain_clock();
+  core_.handle_decoding_completion(now, decoder_index, std::move(tensors));
+  finish_events(now);
+}
+
+void ChunkService::log_pending_events(std::unique_lock<std::mutex>& lock) {
+  if (quarantines_.empty() && image_refusals_.empty()) {
+    return;
+  }
+  const auto quarantines = std::exchange(quarantines_, {});
+  const auto image_refusals = std::exchange(image_refusals_, {});
+  lock.unlock();
+  std::ranges::for_each(quarantines, log_quarantine);
+  for (const auto& [robot_key, message] : image_refusals) {
+    log_refusal(robot_key, message);
+  }
+  lock.lock();
 }
 
 void ChunkService::run_chunk_thread() {
@@ -235,6 +277,7 @@ void ChunkService::run_worker(std::size_t worker_index) {
               {{"worker_index", static_cast<std::int64_t>(worker_index)},
                {"error", result.error().message}});
     lock.lock();
+    log_pending_events(lock);
     if (worker.wakeup.wait_for(lock, kWarmUpRetryDelay, [this] { return is_stopping_; })) {
       return;
     }
@@ -249,6 +292,7 @@ Result<> ChunkService::wait_for_batch(std::size_t worker_index,
     lock.unlock();
     Result<> health = worker.policy->check_health();
     lock.lock();
+    log_pending_events(lock);
     if (!health) {
       const BrainTime now = read_brain_clock();
       worker.is_busy = false;
@@ -291,11 +335,7 @@ Result<> ChunkService::compute_batches(std::size_t worker_index, Duration warm_u
     }
     core_.handle_batch_completion(now, worker_index, chunks, now - finish_time, faults);
     finish_events(start_time);
-    if (const auto quarantines = std::exchange(quarantines_, {}); !quarantines.empty()) {
-      lock.unlock();
-      std::ranges::for_each(quarantines, log_quarantine);
-      lock.lock();
-    }
+    log_pending_events(lock);
     RETURN_IF_ERROR(chunks);
   }
 }

@@ -14,6 +14,7 @@
 #include "brain/transport/read_pacer.h"
 #include "config/key_revocations.h"
 #include "server/bulk_service.h"
+#include "server/decoding_pool.h"
 #include "support/net/datagram_socket.h"
 #include "support/net/timer_descriptor.h"
 
@@ -31,6 +32,7 @@ struct ChunkServiceOptions {
   // Called on any of the service's threads, with its lock held. It must not block.
   std::function<void(LedgerRequests requests)> submit_ledger_requests;
   std::vector<MinKeyGeneration> min_key_generations;  // Apply until a site's leader answers.
+  DecodingLimits decoding_limits;
 };
 
 // Drives a BrainCore with a chunk thread, which waits for packets and deadlines, and one thread per
@@ -39,7 +41,7 @@ struct ChunkServiceOptions {
 //
 // A ReadPacer decides when requests and ledger responses are read. Probes arrive on a socket of
 // their own, which wakes the chunk thread at once unless the packet rate is high. A BulkService
-// opens and reassembles large requests without the mutex.
+// opens and reassembles large requests without the mutex, and a DecodingPool decodes their images.
 class ChunkService final : private BrainEnvironment {
  public:
   explicit ChunkService(ChunkServiceOptions options);
@@ -69,6 +71,19 @@ class ChunkService final : private BrainEnvironment {
   void send_datagram(const Endpoint& destination, std::string_view packet) override;
   [[nodiscard]] bool is_blocked() const override { return options_.socket->is_blocked(); }
   void start_batch(std::size_t worker_index, std::vector<PolicyInput> inputs) override;
+  [[nodiscard]] Result<std::size_t> count_decoded_bytes(
+      std::span<const Tensor> tensors) const override {
+    return ObservationDecoder::count_decoded_bytes(tensors);
+  }
+  void start_decoding(std::size_t decoder_index, DecodingJob&& job) override {
+    decoding_pool_.start_job(decoder_index, std::move(job));
+  }
+  void predict_batch(std::size_t worker_index, std::span<const SharedTensors> tensors) override {
+    workers_.at(worker_index).policy->predict_batch(tensors, /*is_final=*/false);
+  }
+  void observe_refused_images(RobotKey robot_key, const Error& error) override {
+    image_refusals_.emplace_back(robot_key, error.message);
+  }
   void submit_ledger_request(std::uint64_t request_id, proto::LedgerRequest request) override;
   void observe_quarantine(const QuarantineEvent& event) override { quarantines_.push_back(event); }
 
@@ -80,7 +95,10 @@ class ChunkService final : private BrainEnvironment {
   Result<> wait_for_batch(std::size_t worker_index, std::unique_lock<std::mutex>& lock);
   void wake_chunk_thread();
   void handle_bulk_output(const BulkOutput& output);
+  void handle_decoding_completion(std::size_t decoder_index, Result<SharedTensors> tensors);
   void set_dscp(int dscp);
+  // Releases `lock` while it logs, because logging can block.
+  void log_pending_events(std::unique_lock<std::mutex>& lock);
 
   // These require `mutex_`.
   void receive_input(bool includes_deferrable);
@@ -104,7 +122,8 @@ class ChunkService final : private BrainEnvironment {
   TimerDescriptor timer_;
   LedgerRequests requests_;  // Submitted together, so that the ledger thread wakes once.
   BrainTime next_submission_time_;
-  std::vector<QuarantineEvent> quarantines_;  // Not logged yet, because logging can block.
+  std::vector<QuarantineEvent> quarantines_;                      // Not logged yet.
+  std::vector<std::pair<RobotKey, std::string>> image_refusals_;  // The same.
   BrainCore core_;
 
   std::mutex response_mutex_;
@@ -113,6 +132,7 @@ class ChunkService final : private BrainEnvironment {
 
   FileDescriptor wakeup_descriptor_;
   FileDescriptor epoll_descriptor_;
+  DecodingPool decoding_pool_;
   std::thread chunk_thread_;
   std::unique_ptr<BulkService> bulk_service_;  // nullptr if the kernel cannot steer.
 };

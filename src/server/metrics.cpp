@@ -88,6 +88,11 @@ void add_brain_metrics(const BrainStatus& brain, MetricList& list) {
                   "Recent 99th percentile from a request's arrival to its chunk.",
                   to_seconds(brain.hold_time_p99));
   add_bulk_metrics(brain.bulk_load, list);
+  list.add_metric("fleetbrain_decoding_time_seconds", "Recent mean time to decode a request.",
+                  to_seconds(brain.decoding_time));
+  list.add_metric("fleetbrain_decoding_capacity_hertz",
+                  "Requests per second that the decoders allow; 0 without images.",
+                  brain.decoding_capacity_hz);
   const BrainCounters& counters = brain.counters;
   list.add_metric("fleetbrain_chunk_requests_total", "Chunk requests.", counters.request_count);
   list.add_metric("fleetbrain_chunks_total", "Chunks of the policy.", counters.chunk_count);

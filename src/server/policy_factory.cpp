@@ -1,10 +1,10 @@
 #include "server/policy_factory.h"
 
-#include "policy/images/image_decoding_policy.h"
 #include "policy/openpi/openpi_policy.h"
 #include "policy/python/python_policy.h"
 #include "policy/simulated/simulated_policy.h"
 #include "protocol/keys.h"
+#include "server/decoding_pool.h"
 #include "server/memory_limit.h"
 #include "support/logging/log.h"
 
@@ -25,25 +25,28 @@ AdapterSettings select_own_settings(AdapterSettings settings, BrainId brain_id) 
 
 }  // namespace
 
+DecodingLimits get_decoding_limits(const ConfigFile& config, BrainId brain_id) {
+  if (config.adapter.kind == PolicyKind::kSimulated) {
+    return {};
+  }
+  return compute_decoding_limits(read_memory_limit(), count_usable_cores(),
+                                 config.cluster.find_brain(brain_id)->worker_count);
+}
+
 Result<std::unique_ptr<Policy>> create_policy(
     const ConfigFile& config, BrainId brain_id, std::size_t worker_index,
     const std::vector<std::filesystem::path>& hidden_directories) {
   const AdapterSettings& adapter = config.adapter;
-  const std::size_t image_budget_bytes =
-      compute_image_budget(read_memory_limit(), config.cluster.find_brain(brain_id)->worker_count);
   if (adapter.kind == PolicyKind::kPython) {
-    return {std::make_unique<ImageDecodingPolicy>(
-        std::make_unique<PythonPolicy>(
-            adapter.python, config.cluster, config.path.parent_path(), brain_id, worker_index,
-            std::bind_front(log_output, worker_index), hidden_directories),
-        image_budget_bytes)};
+    return {std::make_unique<PythonPolicy>(
+        adapter.python, config.cluster, config.path.parent_path(), brain_id, worker_index,
+        std::bind_front(log_output, worker_index), hidden_directories,
+        get_decoding_limits(config, brain_id).max_batch_bytes)};
   }
   if (adapter.kind == PolicyKind::kOpenpi) {
-    return {std::make_unique<ImageDecodingPolicy>(
-        std::make_unique<OpenpiPolicy>(adapter.openpi,
-                                       adapter.openpi.servers.at(brain_id).at(worker_index),
-                                       config.cluster.policy.joints.size()),
-        image_budget_bytes)};
+    return {std::make_unique<OpenpiPolicy>(adapter.openpi,
+                                           adapter.openpi.servers.at(brain_id).at(worker_index),
+                                           config.cluster.policy.joints.size())};
   }
   const std::uint64_t random_seed = SecureRandom(generate_secret_key()).draw_integer();
   return {std::make_unique<SimulatedPolicy>(config.cluster.policy.simulated, random_seed)};

@@ -3,10 +3,14 @@
 #include <cstddef>
 #include <memory>
 
+#include "brain/brain_environment.h"
 #include "config/config_file.h"
 #include "fleetbrain/policy.h"
 
 namespace fleetbrain {
+
+// The simulated policy reads no image, so it gets no decoder.
+DecodingLimits get_decoding_limits(const ConfigFile& config, BrainId brain_id);
 
 // Creates the policy of one worker. Does not block: Policy::warm_up makes any connection.
 // A policy's process cannot read or write `hidden_directories`.

@@ -1,6 +1,8 @@
 """The arguments and the results of a policy function."""
 
 import json
+import operator
+from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Any
 
@@ -69,6 +71,37 @@ class Observation:
     committed_positions: NDArray[np.float32]
     committed_velocities: NDArray[np.float32]
     previous_plan: Plan | None = None
+
+
+class Batch(list[Observation]):
+    """The observations of one call of a policy function."""
+
+    def __init__(self, observations: Iterable[Observation],
+                 stacks: Iterable[tuple[NDArray[Any], list[NDArray[Any]]]] = ()) -> None:
+        """`stacks` has arrays, each with its rows, that are tensors of `observations`."""
+        super().__init__(observations)
+        self._stacks = list(stacks)
+
+    def stack_tensor(self, name: str) -> NDArray[Any]:
+        """Returns a contiguous array whose row i is, and shares memory with, self[i].tensors[name].
+
+        It copies nothing for an observation with images, unless the list or those tensors have been
+        replaced or reordered.
+        """
+        tensors = [entry.tensors[name] for entry in self]
+        for stack, rows in self._stacks:
+            if len(rows) == len(tensors) and all(map(operator.is_, rows, tensors)):
+                return stack
+        stack = np.stack(tensors)
+        self._stacks.append((stack, split_rows(stack)))
+        for entry, row in zip(self, self._stacks[-1][1]):
+            entry.tensors[name] = row
+        return stack
+
+
+def split_rows(stack: NDArray[Any]) -> list[NDArray[Any]]:
+    """Returns views, also of an array with one dimension."""
+    return [stack[index, ...] for index in range(len(stack))]
 
 
 @dataclass(slots=True)

@@ -18,9 +18,9 @@ from typing import Any
 import numpy as np
 
 from fleetbrain.policy import protocol
-from fleetbrain.policy.values import Chunk, Joint, Observation, Plan, Task
+from fleetbrain.policy.values import Batch, Chunk, Joint, Observation, Plan, Task
 
-PolicyFunction = Callable[[list[Observation]], Sequence[Chunk | None]]
+PolicyFunction = Callable[[Batch], Sequence[Chunk | None]]
 
 SOCKET_DESCRIPTOR = 3
 MIN_LOG_INTERVAL_S = 5.0
@@ -76,21 +76,22 @@ class Worker:
                            delay_s, self.horizon_s, delay_s / 2, positions, velocities,
                            Plan(positions.copy(), 3 * delay_s, velocities.copy()))
 
-    def call_policy(self, observations: list[Observation]) -> list[Chunk | None]:
+    def call_policy(self, batch: Batch) -> list[Chunk | None]:
+        batch_size = len(batch)  # The policy may modify the list.
         start_time = time.monotonic()
-        chunks = self.compute_chunks(list(observations))
+        chunks = self.compute_chunks(batch)
         self.success_duration_s = time.monotonic() - start_time
         if not isinstance(chunks, Sized):
             raise TypeError(f"the policy returned {type(chunks).__name__}, "
                             "expected a list with one Chunk or None for each observation")
-        if len(chunks) != len(observations):
+        if len(chunks) != batch_size:
             raise ValueError(
-                f"the policy returned {len(chunks)} chunks for {len(observations)} observations")
+                f"the policy returned {len(chunks)} chunks for {batch_size} observations")
         return list(chunks)
 
     def run_example(self, batch_size: int) -> None:
         """Raises an exception if the policy is broken, whatever the robots send."""
-        chunks = self.call_policy([self.make_example() for _ in range(batch_size)])
+        chunks = self.call_policy(Batch(self.make_example() for _ in range(batch_size)))
         for chunk in chunks:
             if chunk is not None:
                 protocol.convert_chunk(chunk, len(self.joints))
@@ -120,10 +121,9 @@ class Worker:
                 self.checked_error = self.batch_error
                 self.checked_error_expiry_time = time.monotonic() + EXAMPLE_RESULT_LIFETIME_S
 
-    def run_batch(self, requests: list[protocol.Request],
-                  data: protocol.Buffer) -> list[protocol.EncodedChunk]:
+    def run_batch(self, request: protocol.BatchRequest) -> list[protocol.EncodedChunk]:
         """Refuses only the robots whose inputs fail. Raises if the policy itself is broken."""
-        if not requests:
+        if request.size == 0:
             self.run_example(1)
             return []
         self.batch_start_time = time.monotonic()
@@ -132,41 +132,39 @@ class Worker:
         if self.is_example_overdue:
             self.check_example()
         self.batch_error = ""
-        chunks = self.bisect_batch(requests, data)
+        chunks = self.bisect_batch(request, range(request.size))
         if any(chunk.description for chunk in chunks):
             self.last_success_time = time.monotonic()
         elif time.monotonic() - self.last_success_time > self.horizon_s * MAX_FAILING_HORIZON_SHARE:
             self.check_example()
         return chunks
 
-    def bisect_batch(self, requests: list[protocol.Request],
-                     data: protocol.Buffer) -> list[protocol.EncodedChunk]:
+    def bisect_batch(self, request: protocol.BatchRequest,
+                     indices: range) -> list[protocol.EncodedChunk]:
         """Halves a batch that raises, until the robots that cause the exception are found.
 
         A part for which no time remains is refused whole, and the brain's trials separate it.
         """
-        # The policy may modify its arrays, and a later call needs the original values.
-        data_copy = data.copy()
-        observations = [protocol.decode_observation(fields, data_copy, self.joints)
-                        for fields in requests]
+        batch = request.decode_batch(indices, self.joints)
+        observations = list(batch)
         start_time = time.monotonic()
         try:
             return [protocol.encode_chunk(chunk, len(self.joints))
-                    for chunk in self.call_policy(observations)]
+                    for chunk in self.call_policy(batch)]
         except Exception as error:
             self.failure_duration_s = time.monotonic() - start_time
             self.log_failure(observations)
             refusal = protocol.encode_error(error, has_raised=True)
         self.batch_error = refusal.error
-        if len(requests) == 1:
+        if len(indices) == 1:
             self.check_example()
             return [refusal]
-        middle = len(requests) // 2
+        middle = len(indices) // 2
         chunks = []
-        for part in (requests[:middle], requests[middle:]):
+        for part in (indices[:middle], indices[middle:]):
             if self.has_time_for_call(max(self.success_duration_s, self.failure_duration_s),
                                       MAX_RERUN_TIMEOUT_SHARE):
-                chunks += self.bisect_batch(part, data)
+                chunks += self.bisect_batch(request, part)
             else:
                 self.check_example()
                 chunks += [refusal] * len(part)
@@ -201,7 +199,7 @@ def open_connection() -> socket.socket:
 
 
 @contextlib.contextmanager
-def report_termination(connection: socket.socket) -> Iterator[None]:
+def report_termination(connection: protocol.Connection) -> Iterator[None]:
     """Tells the brain that an exit by the program's SIGTERM handler is not due to an input."""
     handler: Any = signal.getsignal(signal.SIGTERM)
     if not callable(handler) or threading.current_thread() is not threading.main_thread():
@@ -222,7 +220,7 @@ def report_termination(connection: socket.socket) -> Iterator[None]:
             raise
         # The brain reads the reply if a batch is running, and otherwise the exit status.
         with contextlib.suppress(OSError):
-            protocol.send_reply(connection, {"error": "received SIGTERM"})
+            connection.send_reply({"error": "received SIGTERM"})
         sys.exit(128 + signal.SIGTERM)
 
 
@@ -236,23 +234,22 @@ def serve_policy(compute_chunks: PolicyFunction, example_tensors: Mapping[str, A
     `example_task`, at every batch size: a framework may compile the model for each. A function
     that pads its batches can name fewer sizes in `warm_up_batch_sizes`. If it raises an exception,
     it is called again with parts of the batch. Each call gets arrays of its own, which it may
-    modify.
+    modify and keep.
     """
-    with open_connection() as connection, report_termination(connection):
+    connection = protocol.Connection(open_connection())
+    with connection.stream, report_termination(connection):
         try:
-            settings, _ = protocol.receive_request(connection)
+            settings, _ = connection.receive_request()
             worker = Worker(compute_chunks, example_tensors or {}, example_task, settings)
             for size in select_warm_up_sizes(warm_up_batch_sizes, settings["max_batch"]):
                 worker.run_example(size)
                 if settings.get("accepts_progress"):
-                    protocol.send_reply(connection, {"type": "progress"})
-            protocol.send_chunks(connection, [])
+                    connection.send_reply({"type": "progress"})
+            connection.send_chunks([])
             while True:
-                header, data = protocol.receive_request(connection)
-                requests = protocol.list_requests(header)
-                protocol.send_chunks(connection, worker.run_batch(requests, data))
+                connection.send_chunks(worker.run_batch(protocol.BatchRequest(connection)))
         except protocol.ConnectionClosedError:
             return
         except Exception:
-            protocol.send_reply(connection, {"error": traceback.format_exc(limit=-3)})
+            connection.send_reply({"error": traceback.format_exc(limit=-3)})
             raise

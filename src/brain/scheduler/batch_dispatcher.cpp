@@ -162,6 +162,7 @@ bool BatchDispatcher::select_batch(BrainTime now) {
   const std::size_t max_size = state_.workers.get_max_batch_size();
   const std::optional<std::size_t> overtaken_layout = find_overtaken_layout(now);
   std::size_t layout_hash = 0;
+  std::size_t batch_bytes = 0;
   BrainTime deadline = BrainTime::max();
   batch_robots_.clear();
   const BrainTime critical_time = state_.planner.get_critical_order_time(now);
@@ -169,6 +170,7 @@ bool BatchDispatcher::select_batch(BrainTime now) {
     for (const auto& [order_time, request] : state_.queue.get_entries()) {
       const BrainTime finish_time = now + cost_model.predict_likely_time(batch_robots_.size() + 1);
       if (batch_robots_.size() == max_size || (is_critical_pass && order_time > critical_time) ||
+          batch_bytes + request.decoded_bytes > state_.max_batch_bytes ||
           (finish_time > deadline && state_.queue.get_entries().size() <= max_size)) {
         break;
       }
@@ -183,6 +185,7 @@ bool BatchDispatcher::select_batch(BrainTime now) {
       if (batch_robots_.empty() || (!needs_trial && request.layout_hash == layout_hash)) {
         batch_robots_.push_back(request.context.robot_key);
         layout_hash = request.layout_hash;
+        batch_bytes += request.decoded_bytes;
         deadline = std::min(deadline, request.context.get_deadline());
         if (needs_trial) {
           return true;
@@ -242,7 +245,9 @@ void BatchDispatcher::start_batch(BrainTime now, std::size_t worker_index, bool 
   contexts.reserve(size);
   inputs.reserve(size);
   for (const RobotKey key : batch_robots_) {
-    auto& [context, input, committed_motion, layout_hash] = state_.queue.take_request(key);
+    auto& [context, queued_input, committed_motion, layout_hash, decoded_bytes] =
+        state_.queue.take_request(key);
+    PolicyInput input = std::move(queued_input);
     RobotEntry* robot = state_.robots.find_robot(key);
     // The request may have waited since before its robot's quarantine.
     if (robot == nullptr || (is_trial && replies_.refuse_if_quarantined(now, context))) {

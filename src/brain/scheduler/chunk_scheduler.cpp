@@ -18,7 +18,8 @@ ChunkScheduler::ChunkScheduler(BrainTime now, const ClusterConfig& config, Brain
              .admission = Admission(config.control),
              .workers = WorkerPool(config.find_brain(brain_id)->worker_count)},
       replies_(state_),
-      intake_(cluster_secrets, state_, replies_),
+      decoding_(state_, replies_, environment),
+      intake_(cluster_secrets, state_, replies_, decoding_),
       dispatcher_(now, state_, replies_, environment),
       next_plan_time_(now) {
   update_config(config);
@@ -36,6 +37,7 @@ void ChunkScheduler::update_config(const ClusterConfig& config) {
 void ChunkScheduler::exclude_pause(Duration duration) {
   state_.workers.exclude_pause(duration);
   state_.admission.exclude_pause(duration);
+  decoding_.exclude_pause(duration);
 }
 
 void ChunkScheduler::handle_worker_ready(BrainTime now, std::size_t worker_index,
@@ -55,6 +57,7 @@ void ChunkScheduler::handle_timeout(BrainTime now) {
     update_plan(now);
   }
   dispatcher_.start_batches(now);
+  decoding_.handle_queue_change(now);
   replies_.send_invitations(now);
 }
 
@@ -68,6 +71,7 @@ void ChunkScheduler::update_plan(BrainTime now) {
   next_plan_time_ =
       now + std::min(from_seconds(1 / state_.admission.get_rates().active_hz), kMaxPlanInterval);
   state_.isolation.extend_quarantines(now);
+  decoding_.refuse_expired_requests(now);
   dispatcher_.refuse_expired_requests(now);
   dispatcher_.calibrate_if_idle(now);
 }
@@ -103,6 +107,8 @@ BrainStatus ChunkScheduler::get_status(BrainTime now) const {
       .required_horizon = state_.compute_required_horizon(),
       .slow_policy_description = state_.describe_slow_policy(),
       .hold_time_p99 = robot_count > 0 ? replies_.compute_hold_time_p99() : Duration{},
+      .decoding_time = decoding_.get_meter().get_mean_time(),
+      .decoding_capacity_hz = decoding_.get_meter().compute_capacity_hz(),
       .counters = state_.counters};
   for (const RobotService* robot : admission.get_robots()) {
     if (robot->state == ServiceState::kShed) {

@@ -15,7 +15,9 @@ class ChunkScheduler {
 
   void update_config(const ClusterConfig& config);
   void set_draining(bool is_draining) { state_.is_draining = is_draining; }
-  void set_driver_limits(const DriverLimits& limits) { state_.workers.set_driver_limits(limits); }
+  void set_driver_limits(const DriverLimits& limits) {
+    state_.workers.set_driver_limits(decoding_.get_meter().restrict_limits(limits));
+  }
   // The whole process was stopped for `duration`.
   void exclude_pause(Duration duration);
 
@@ -29,6 +31,7 @@ class ChunkScheduler {
   [[nodiscard]] BrainTime get_next_deadline() const;
 
   [[nodiscard]] RequestIntake& get_intake() { return intake_; }
+  [[nodiscard]] DecodingStage& get_decoding() { return decoding_; }
   [[nodiscard]] BatchDispatcher& get_dispatcher() { return dispatcher_; }
   [[nodiscard]] ReplySender& get_reply_sender() { return replies_; }
 
@@ -41,6 +44,7 @@ class ChunkScheduler {
 
   SchedulerState state_;
   ReplySender replies_;
+  DecodingStage decoding_;
   RequestIntake intake_;
   BatchDispatcher dispatcher_;
   ChunkRateMeter rate_meter_;

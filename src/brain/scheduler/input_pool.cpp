@@ -31,6 +31,7 @@ PolicyInput InputPool::take_input() {
 
 void InputPool::add_inputs(std::vector<PolicyInput> inputs) {
   for (PolicyInput& input : inputs) {
+    input.decoded_tensors.reset();
     if (inputs_.size() < kMaxInputCount && count_allocated_bytes(input) <= kMaxKeptBytes) {
       inputs_.push_back(std::move(input));
     }

@@ -115,9 +115,9 @@ void ReplySender::fill_schedule(BrainTime now, const RequestContext& request_con
   schedule.set_arrival_time_us(
       to_microseconds(request_context.first_packet_time.time_since_epoch()));
   schedule.set_reassembly_time_us(
-      to_microseconds(request_context.arrival_time - request_context.first_packet_time));
+      to_microseconds(request_context.get_last_packet_time() - request_context.first_packet_time));
   schedule.set_reply_delay_us(to_microseconds(now - request_context.origin_time));
-  schedule.set_hold_time_ns((now - request_context.arrival_time).count());
+  schedule.set_hold_time_ns((now - request_context.get_last_packet_time()).count());
   schedule.set_trial_count(
       state_.isolation.get_state(now, request_context.robot_key).encode_bits());
   RobotEntry* robot = state_.robots.find_robot(request_context.robot_key);
@@ -170,7 +170,7 @@ void ReplySender::send_chunk(BrainTime now, const RequestContext& request_contex
     ++state_.counters.held_chunk_count;
   } else {
     hold_times_[state_.counters.chunk_count++ % hold_times_.size()] =
-        now - request_context.arrival_time;
+        now - request_context.get_last_packet_time();
   }
   transmit_chunk(now, request_context, trajectory, *stamp);
 }
@@ -220,7 +220,8 @@ void ReplySender::send_go_local(BrainTime now, const RequestContext& request_con
   }
   go_local.set_retry_after_ns(retry_after.count());
   go_local.set_is_link_fault(reason == proto::GoLocal::REASON_DEADLINE &&
-                             request_context.arrival_time > request_context.get_deadline());
+                             request_context.get_last_packet_time() >
+                                 request_context.get_deadline());
   fill_schedule(now, request_context, *go_local.mutable_schedule());
   go_local.mutable_schedule()->set_trial_count(
       get_handover_state(now, request_context.robot_key).encode_bits());

@@ -88,6 +88,8 @@ Result<> decode_request(proto::ChunkRequest& request, std::size_t joint_count,
                  " tensors; the limit is " + std::to_string(kMaxTensorCount)};
   }
   input.tensors.resize(request.tensors_size());
+  input.decoded_tensors.reset();
+  output.decoded_bytes = 0;
   output.layout_hash = 0;
   for (int index = 0; index < request.tensors_size(); ++index) {
     Tensor& tensor = input.tensors[index];

@@ -221,10 +221,7 @@ void RequestIntake::admit_request(BrainTime now, const RequestContext& request_c
     replies_.send_go_local(now, request_context, proto::GoLocal::REASON_DEADLINE,
                            "the policy needs the observation");
   } else {
-    state_.queue.insert_request(state_.planner.record_request(request_context, robot.service));
-    if (state_.workers.find_idle_worker()) {
-      state_.dispatch_time = now;
-    }
+    decoding_.submit_request(now, queued, robot);
   }
 }
 
@@ -254,6 +251,7 @@ bool RequestIntake::request_input_check(const proto::ChunkRequest& request,
 
 void RequestIntake::hold_position(BrainTime now, QueuedRequest& request, RobotEntry& robot) {
   state_.planner.record_request(request.context, robot.service);
+  decoding_.cancel_requests(robot.service.key);
   if (state_.queue.contains_robot(robot.service.key)) {
     state_.queue.take_request(robot.service.key).input = {};
   }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "brain/scheduler/reply_sender.h"
+#include "brain/scheduler/decoding_stage.h"
 #include "protocol/grant.h"
 
 namespace fleetbrain {
@@ -8,8 +8,9 @@ namespace fleetbrain {
 // Validates each chunk request, and queues or refuses it.
 class RequestIntake {
  public:
-  RequestIntake(const ClusterSecrets& cluster_secrets, SchedulerState& state, ReplySender& replies)
-      : grant_authority_(cluster_secrets), state_(state), replies_(replies) {}
+  RequestIntake(const ClusterSecrets& cluster_secrets, SchedulerState& state, ReplySender& replies,
+                DecodingStage& decoding)
+      : grant_authority_(cluster_secrets), state_(state), replies_(replies), decoding_(decoding) {}
   void update_config(const ClusterConfig& config);
 
   // Moves the observation out of `request`.
@@ -36,6 +37,7 @@ class RequestIntake {
   GrantAuthority grant_authority_;
   SchedulerState& state_;
   ReplySender& replies_;
+  DecodingStage& decoding_;
   Trajectory held_chunk_;
   std::uint64_t joint_fingerprint_ = 0;
 };

@@ -18,6 +18,7 @@ void RequestQueue::insert_request(BrainTime order_time) {
     order_time = std::min(order_time, position->second->first);
     take_request(robot_key).input = {};
   }
+  decoded_bytes_ += prepared_node_.mapped().decoded_bytes;
   prepared_node_.key() = order_time;
   positions_[robot_key] = entries_.insert(std::move(prepared_node_));
 }
@@ -26,6 +27,7 @@ QueuedRequest& RequestQueue::take_request(RobotKey robot_key) {
   const auto position = positions_.find(robot_key);
   spare_nodes_.push_back(entries_.extract(position->second));
   positions_.erase(position);
+  decoded_bytes_ -= spare_nodes_.back().mapped().decoded_bytes;
   return spare_nodes_.back().mapped();
 }
 

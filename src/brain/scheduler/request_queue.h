@@ -16,6 +16,7 @@ struct QueuedRequest {
   MotionPlan committed_motion;
   // Of the tensors' names, types and shapes. A model stacks its inputs, so a batch has one layout.
   std::size_t layout_hash = 0;
+  std::size_t decoded_bytes = 0;  // Of input.decoded_tensors.
 };
 
 // At most one waiting request of each robot, ordered by a time.
@@ -37,8 +38,10 @@ class RequestQueue {
     return position != positions_.end() ? &position->second->second.context : nullptr;
   }
   [[nodiscard]] bool contains_robot(RobotKey key) const { return positions_.contains(key); }
+  [[nodiscard]] std::size_t get_decoded_bytes() const { return decoded_bytes_; }
 
  private:
+  std::size_t decoded_bytes_ = 0;
   Entries entries_;
   boost::unordered_flat_map<RobotKey, Entries::iterator> positions_;
   Entries::node_type prepared_node_;

@@ -23,6 +23,7 @@ struct SchedulerState {
   InputPool input_pool;
   BrainTime dispatch_time = BrainTime::max();  // When an idle worker can start queued requests.
   bool is_draining = false;
+  std::size_t max_batch_bytes = SIZE_MAX;  // See DecodingLimits.
   BrainCounters counters;
   Duration example_time{};  // Of the newest calibration with the policy's example input.
 

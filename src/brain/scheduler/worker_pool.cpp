@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <utility>
 
 #include "support/common/check.h"
@@ -294,12 +295,26 @@ BrainTime WorkerPool::predict_free_time(BrainTime now, double deviation_count) c
   return std::max(free_time, now);
 }
 
+std::vector<std::size_t> WorkerPool::sort_workers_by_free_time() const {
+  std::vector<std::size_t> indices(workers_.size());
+  std::iota(indices.begin(), indices.end(), 0);
+  std::ranges::stable_sort(indices, {}, [&](std::size_t index) {
+    const auto& batch = workers_[index].batch;
+    if (!workers_[index].is_ready || (batch && batch->is_overdue)) {
+      return BrainTime::max();
+    }
+    return batch ? batch->start_time + cost_model_.predict_time(batch->size) : BrainTime::min();
+  });
+  return indices;
+}
+
 // The number of robots that keep their coverage is the throughput times the longest period, which
 // is horizon - hold time. Time beyond half of the horizon is reserved for retries, and not counted.
 void WorkerPool::update_max_batch_size() {
   double best_robot_count = 0;
-  max_batch_size_ = cost_model_.has_samples() ? 1 : configured_batch_size_;
-  for (std::size_t size = configured_batch_size_; size > 0 && cost_model_.has_samples(); --size) {
+  const std::size_t size_limit = std::min(configured_batch_size_, driver_limits_.max_batch_size);
+  max_batch_size_ = cost_model_.has_samples() ? 1 : size_limit;
+  for (std::size_t size = size_limit; size > 0 && cost_model_.has_samples(); --size) {
     const Duration batch_time = scale_duration(
         cost_model_.predict_likely_time(size),
         std::exp(-kExplorationErrorCount * cost_model_.compute_relative_error(size)));

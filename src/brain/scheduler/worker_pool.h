@@ -106,6 +106,8 @@ class WorkerPool {
   [[nodiscard]] std::size_t get_max_batch_size() const { return max_batch_size_; }
   // When the next worker is idle, at the earliest `now`. BrainTime::max() if is_stalled().
   [[nodiscard]] BrainTime predict_free_time(BrainTime now, double deviation_count) const;
+  // Returns the indices of all workers, in the order in which they will probably start a batch.
+  [[nodiscard]] std::vector<std::size_t> sort_workers_by_free_time() const;
   // Of the newest batch or warm-up.
   [[nodiscard]] BrainTime get_finish_time() const {
     const auto get_time = [](const Worker& worker) { return worker.newest.finish_time; };

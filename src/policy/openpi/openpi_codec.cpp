@@ -65,10 +65,11 @@ Result<> append_input(const OpenpiInput& mapping, const PolicyInput& input, std:
     append_array(state, message);
     return {};
   }
-  const auto tensor = std::ranges::find(input.tensors, mapping.tensor.name, &Tensor::name);
-  if (tensor == input.tensors.end()) {
+  const std::vector<Tensor>& tensors = input.get_tensors();
+  const auto tensor = std::ranges::find(tensors, mapping.tensor.name, &Tensor::name);
+  if (tensor == tensors.end()) {
     std::string names;
-    for (const Tensor& other : input.tensors) {
+    for (const Tensor& other : tensors) {
       names += (names.empty() ? "\"" : ", \"") + other.name + "\"";
     }
     return Error{"the observation has no tensor \"" + mapping.tensor.name +

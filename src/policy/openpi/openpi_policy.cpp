@@ -91,7 +91,7 @@ Result<ActionMatrix> OpenpiPolicy::request_actions(BrainTime deadline) {
                  " columns, expected at least " + std::to_string(settings_.action_joints.size())};
   }
   if (actions && has_finite_actions(settings_, *actions)) {
-    reference_request_ = request_;
+    reference_request_.swap(request_);
     last_finite_time_ = read_brain_clock();
   }
   return actions;

@@ -4,6 +4,7 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <numeric>
 
 #include "policy/python/worker_protocol.h"
 #include "support/common/check.h"
@@ -14,7 +15,8 @@ namespace fleetbrain {
 PythonPolicy::PythonPolicy(const PythonSettings& settings, const ClusterConfig& config,
                            const std::filesystem::path& working_directory, BrainId brain_id,
                            std::size_t worker_index, OutputHandler handle_output,
-                           std::vector<std::filesystem::path> hidden_directories)
+                           std::vector<std::filesystem::path> hidden_directories,
+                           std::size_t max_batch_bytes)
     : settings_(settings),
       command_{settings.command,
                working_directory.empty() ? "." : working_directory,
@@ -23,6 +25,7 @@ PythonPolicy::PythonPolicy(const PythonSettings& settings, const ClusterConfig& 
                std::move(hidden_directories)},
       handle_output_(std::move(handle_output)),
       joint_count_(config.policy.joints.size()),
+      stager_(config.policy.max_batch, max_batch_bytes),
       cancel_event_(eventfd(0, EFD_CLOEXEC)) {
   CHECK(joint_count_ > 0);
   python_protocol::encode_warm_up(config, settings.batch_timeout, warm_up_request_);
@@ -33,6 +36,7 @@ Result<> PythonPolicy::warm_up() {
     return Error{"cannot open an eventfd"};
   }
   process_.reset();
+  RETURN_IF_ERROR(stager_.reset_buffers());
   auto process = std::make_unique<WorkerProcess>(cancel_event_.get());
   RETURN_IF_ERROR(process->start_process(command_, handle_output_));
   process_ = std::move(process);
@@ -40,13 +44,13 @@ Result<> PythonPolicy::warm_up() {
   BrainTime start_time = read_brain_clock();
   Result<> result = process_->send_first_bytes(warm_up_request_, start_time + timeout);
   while (result) {
-    result = receive_reply(start_time + timeout, {});
+    result = receive_message(start_time + timeout);
     if (!result || reply_ != python_protocol::kProgressHeader) {
       break;
     }
     start_time = read_brain_clock();
   }
-  RETURN_IF_ERROR(finish_call(result, start_time, timeout));
+  RETURN_IF_ERROR(finish_call(result ? decode_reply({}, {}) : result, start_time, timeout));
   if (std::optional<PolicyInput> input = std::exchange(failed_reference_, std::nullopt)) {
     const auto fault = run_reference(*input, timeout);
     RETURN_IF_ERROR(fault);
@@ -64,7 +68,7 @@ Result<> PythonPolicy::compute_chunks(std::span<const PolicyInput> inputs,
   if (process_ == nullptr) {
     return Error{"the policy process is not running"};
   }
-  RETURN_IF_ERROR(run_batch(inputs, chunks, settings_.batch_timeout));
+  RETURN_IF_ERROR(run_batch(inputs, chunks, settings_.batch_timeout, stager_.stage_batch(inputs)));
   const PolicyInput* reference = references_.handle_batch(read_brain_clock(), inputs, faults_);
   if (reference == nullptr) {
     return {};
@@ -90,12 +94,26 @@ Result<std::optional<InputFault>> PythonPolicy::run_reference(const PolicyInput&
 }
 
 Result<> PythonPolicy::run_batch(std::span<const PolicyInput> inputs, std::span<Trajectory> chunks,
-                                 Duration timeout) {
-  python_protocol::encode_batch(inputs, request_);
+                                 Duration timeout, const std::optional<StagedBatch>& staged_batch) {
   const BrainTime start_time = read_brain_clock();
-  const BrainTime deadline = start_time + timeout;
-  const Result<> result = process_->send_bytes(request_, deadline);
-  return finish_call(result ? receive_reply(deadline, chunks) : result, start_time, timeout);
+  std::vector<std::size_t> input_indices(inputs.size());
+  std::iota(input_indices.begin(), input_indices.end(), 0);
+  const auto exchange_messages = [&](const StagedBatch* batch) -> Result<> {
+    python_protocol::encode_batch(inputs, input_indices, batch, request_);
+    RETURN_IF_ERROR(process_->send_bytes(request_, start_time + timeout,
+                                         batch != nullptr ? batch->descriptor.get() : -1));
+    return receive_message(start_time + timeout);
+  };
+  Result<> result;
+  if (staged_batch) {
+    input_indices = staged_batch->input_indices;
+    result = exchange_messages(&*staged_batch);
+  }
+  // A rerun needs the original arrays, and the policy may have modified those in the buffer.
+  if (!staged_batch || (result && reply_ == python_protocol::kResendHeader)) {
+    result = exchange_messages(nullptr);
+  }
+  return finish_call(result ? decode_reply(input_indices, chunks) : result, start_time, timeout);
 }
 
 Result<> PythonPolicy::check_health() {
@@ -122,17 +140,25 @@ Result<> PythonPolicy::finish_call(const Result<>& result, BrainTime start_time,
   return Error{"the policy process " + result.error().message + " (" + time_limit + ending + ")"};
 }
 
-Result<> PythonPolicy::receive_reply(BrainTime deadline, std::span<Trajectory> chunks) {
+Result<> PythonPolicy::receive_message(BrainTime deadline) {
   reply_.resize(python_protocol::kPrefixBytes);
   RETURN_IF_ERROR(process_->receive_bytes(reply_, deadline));
   const auto sizes = python_protocol::decode_prefix(reply_);
   RETURN_IF_ERROR(sizes);
   reply_.resize(sizes->data_bytes + sizes->header_bytes);
-  RETURN_IF_ERROR(process_->receive_bytes(reply_, deadline));
+  reply_data_bytes_ = sizes->data_bytes;
+  return process_->receive_bytes(reply_, deadline);
+}
+
+Result<> PythonPolicy::decode_reply(std::span<const std::size_t> input_indices,
+                                    std::span<Trajectory> chunks) {
   const std::string_view body = reply_;
-  return python_protocol::decode_reply(body.substr(0, sizes->data_bytes),
-                                       body.substr(sizes->data_bytes), joint_count_, chunks,
-                                       faults_);
+  const Result<BufferSet> retained_buffers = python_protocol::decode_reply(
+      body.substr(0, reply_data_bytes_), body.substr(reply_data_bytes_), joint_count_,
+      input_indices, chunks, faults_);
+  RETURN_IF_ERROR(retained_buffers);
+  stager_.set_retained_buffers(*retained_buffers);
+  return {};
 }
 
 }  // namespace fleetbrain

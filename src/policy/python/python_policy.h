@@ -6,6 +6,7 @@
 
 #include "config/adapter_settings.h"
 #include "fleetbrain/policy.h"
+#include "policy/python/batch_stager.h"
 #include "policy/python/reference_inputs.h"
 #include "policy/python/worker_process.h"
 
@@ -20,11 +21,15 @@ class PythonPolicy final : public Policy {
   PythonPolicy(const PythonSettings& settings, const ClusterConfig& config,
                const std::filesystem::path& working_directory, BrainId brain_id,
                std::size_t worker_index, OutputHandler handle_output,
-               std::vector<std::filesystem::path> hidden_directories = {});
+               std::vector<std::filesystem::path> hidden_directories = {},
+               std::size_t max_batch_bytes = SIZE_MAX);
 
   Result<> warm_up() override;
   Result<> compute_chunks(std::span<const PolicyInput> inputs,
                           std::span<Trajectory> chunks) override;
+  void predict_batch(std::span<const SharedTensors> tensors, bool is_final) override {
+    stager_.predict_batch(tensors, is_final);
+  }
   [[nodiscard]] std::span<const InputFault> get_input_faults() const override { return faults_; }
   Result<> check_health() override;
   void cancel_calls() override;
@@ -32,12 +37,14 @@ class PythonPolicy final : public Policy {
 
  private:
   Result<> run_batch(std::span<const PolicyInput> inputs, std::span<Trajectory> chunks,
-                     Duration timeout);
+                     Duration timeout, const std::optional<StagedBatch>& staged_batch = {});
   // Returns the fault of `input`, if it has raised. Leaves faults_ unchanged.
   Result<std::optional<InputFault>> run_reference(const PolicyInput& input, Duration timeout);
   // Passes a success through. After an Error it stops the process, and adds how that ended.
   Result<> finish_call(const Result<>& result, BrainTime start_time, Duration timeout);
-  Result<> receive_reply(BrainTime deadline, std::span<Trajectory> chunks);
+  // Fills reply_ and reply_data_bytes_.
+  Result<> receive_message(BrainTime deadline);
+  Result<> decode_reply(std::span<const std::size_t> input_indices, std::span<Trajectory> chunks);
 
   PythonSettings settings_;
   WorkerCommand command_;
@@ -46,6 +53,8 @@ class PythonPolicy final : public Policy {
   std::string warm_up_request_;
   std::string request_;
   std::string reply_;
+  std::size_t reply_data_bytes_ = 0;
+  BatchStager stager_;
   std::vector<InputFault> faults_;
   ReferenceInputs references_;
   // The previous process failed on it. It is a reference again only if the next process passes it.

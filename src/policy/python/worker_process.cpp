@@ -11,6 +11,7 @@
 #include <algorithm>
 #include <array>
 #include <csignal>
+#include <cstring>
 
 #include "support/common/check.h"
 #include "support/common/process.h"
@@ -74,6 +75,22 @@ FileDescriptor accept_own_user(const FileDescriptor& listener) {
     return FileDescriptor();
   }
   return connection;
+}
+
+// Like a non-blocking send. A `descriptor` of -1 is not sent.
+ssize_t send_with_descriptor(const FileDescriptor& socket, std::string_view bytes, int descriptor) {
+  iovec data{const_cast<char*>(bytes.data()), bytes.size()};
+  msghdr message{.msg_iov = &data, .msg_iovlen = 1};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
+  if (descriptor >= 0) {
+    message.msg_control = control.data();
+    message.msg_controllen = control.size();
+    cmsghdr* header = CMSG_FIRSTHDR(&message);
+    *header = {
+        .cmsg_len = CMSG_LEN(sizeof(int)), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
+    std::memcpy(CMSG_DATA(header), &descriptor, sizeof(int));
+  }
+  return sendmsg(socket.get(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
 }
 
 // Unlike fork, posix_spawn does not copy the page tables, which would stall the brain's threads.
@@ -192,11 +209,12 @@ Result<> WorkerProcess::check_idle() const {
   return size > 0 ? Error{"sent data without a request"} : wait_for_exit();
 }
 
-Result<> WorkerProcess::send_bytes(std::string_view bytes, BrainTime deadline) const {
+Result<> WorkerProcess::send_bytes(std::string_view bytes, BrainTime deadline,
+                                   int descriptor) const {
   while (!bytes.empty()) {
-    const ssize_t size =
-        send(socket_.get(), bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+    const ssize_t size = send_with_descriptor(socket_, bytes, descriptor);
     if (size >= 0) {
+      descriptor = -1;
       bytes.remove_prefix(size);
     } else if (errno == EAGAIN) {
       RETURN_IF_ERROR(wait_for_socket(POLLOUT, deadline));

@@ -30,8 +30,9 @@ class WorkerProcess {
   Result<> start_process(WorkerCommand command, const OutputHandler& handle_output);
   // Sends `bytes`, and waits until the worker has chosen one of its two sockets.
   Result<> send_first_bytes(std::string_view bytes, BrainTime deadline);
-  // After an Error the position in the stream is undefined.
-  Result<> send_bytes(std::string_view bytes, BrainTime deadline) const;
+  // After an Error the position in the stream is undefined. Unless `descriptor` is -1, the worker
+  // receives it with the first byte.
+  Result<> send_bytes(std::string_view bytes, BrainTime deadline, int descriptor = -1) const;
   Result<> receive_bytes(std::span<char> output, BrainTime deadline) const;
   // Fails if a worker that owes no reply has exited, closed its socket or written to it.
   Result<> check_idle() const;

@@ -39,9 +39,21 @@ void finish_message(const json& header, std::string& message) {
   message.replace(0, kPrefixBytes, prefix).append(text);
 }
 
+// Returns [name, type, shape, offset, size], or [name, index] of one of the batch's stacks.
+json encode_tensor(const Tensor& tensor, const StagedBatch* staged_batch, std::string& message) {
+  if (staged_batch == nullptr || tensor.element_type == ElementType::kOpaque) {
+    return json::array({tensor.name, get_numpy_type(tensor.element_type).type_string, tensor.shape,
+                        append_data(tensor.data, message), tensor.data.size()});
+  }
+  const auto stack = std::ranges::find_if(staged_batch->tensors, [&](const StackedTensor& entry) {
+    return entry.format.name == tensor.name;
+  });
+  return json::array({tensor.name, stack - staged_batch->tensors.begin()});
+}
+
 // The joint values are one matrix: the measured positions and velocities, then the committed
 // positions, then the committed velocities.
-json encode_input(const PolicyInput& input, std::string& message) {
+json encode_input(const PolicyInput& input, const StagedBatch* staged_batch, std::string& message) {
   const Trajectory& committed = input.committed_motion;
   CHECK(input.joint_velocities.size() == input.joint_positions.size() &&
         committed.velocities.size() == committed.positions.size());
@@ -50,10 +62,8 @@ json encode_input(const PolicyInput& input, std::string& message) {
   message += get_raw_bytes(committed.positions);
   message += get_raw_bytes(committed.velocities);
   json tensors = json::array();
-  for (const Tensor& tensor : input.tensors) {
-    tensors.push_back(
-        json::array({tensor.name, get_numpy_type(tensor.element_type).type_string, tensor.shape,
-                     append_data(tensor.data, message), tensor.data.size()}));
+  for (const Tensor& tensor : input.get_tensors()) {
+    tensors.push_back(encode_tensor(tensor, staged_batch, message));
   }
   json task;
   if (input.task) {
@@ -122,11 +132,20 @@ void encode_warm_up(const ClusterConfig& config, Duration batch_timeout, std::st
                  message);
 }
 
-void encode_batch(std::span<const PolicyInput> inputs, std::string& message) {
+void encode_batch(std::span<const PolicyInput> inputs, std::span<const std::size_t> input_indices,
+                  const StagedBatch* staged_batch, std::string& message) {
   message.assign(kPrefixBytes, 0);
   json header{{"type", "batch"}, {"observations", json::array()}};
-  for (const PolicyInput& input : inputs) {
-    header["observations"].push_back(encode_input(input, message));
+  if (staged_batch != nullptr) {
+    header["buffer_index"] = staged_batch->buffer_index;
+    for (const StackedTensor& stack : staged_batch->tensors) {
+      header["stacks"].push_back(json::array({get_numpy_type(stack.format.element_type).type_string,
+                                              stack.format.shape, stack.offset}));
+    }
+  }
+  for (const std::size_t index : input_indices) {
+    const PolicyInput& input = inputs[index];
+    header["observations"].push_back(encode_input(input, staged_batch, message));
     header["previous_plans"].push_back(
         encode_plan(input.previous_plan, input.joint_positions.size(), message));
   }
@@ -147,26 +166,29 @@ Result<MessageSizes> decode_prefix(std::string_view prefix) {
   return MessageSizes{data_bytes, header_bytes};
 }
 
-Result<> decode_reply(std::string_view data, std::string_view header, std::size_t joint_count,
-                      std::span<Trajectory> chunks, std::vector<InputFault>& faults) {
+Result<BufferSet> decode_reply(std::string_view data, std::string_view header,
+                               std::size_t joint_count, std::span<const std::size_t> input_indices,
+                               std::span<Trajectory> chunks, std::vector<InputFault>& faults) {
   faults.clear();
   try {
     const json reply = json::parse(header);
     if (reply.contains("error")) {
       return Error{"failed: " + reply["error"].get<std::string>()};
     }
-    for (std::size_t index = 0; index < chunks.size(); ++index) {
-      chunks[index].joint_count = joint_count;
-      RETURN_IF_ERROR(decode_chunk(reply.at("chunks").at(index), data, chunks[index]));
+    for (std::size_t index = 0; index < input_indices.size(); ++index) {
+      Trajectory& chunk = chunks[input_indices[index]];
+      chunk.joint_count = joint_count;
+      RETURN_IF_ERROR(decode_chunk(reply.at("chunks").at(index), data, chunk));
     }
     for (const json& fault : reply.value("faults", json::array())) {
-      faults.push_back({fault.at(0), fault.at(1), fault.at(2)});
-      if (faults.back().input_index >= chunks.size()) {
+      const std::size_t index = fault.at(0);
+      if (index >= input_indices.size()) {
         return Error{"sent a fault for input " + fault[0].dump() + " of " +
-                     std::to_string(chunks.size())};
+                     std::to_string(input_indices.size())};
       }
+      faults.push_back({input_indices[index], fault.at(1), fault.at(2)});
     }
-    return {};
+    return BufferSet(reply.value("retained_buffer_mask", UINT64_MAX));
   } catch (const json::exception& exception) {
     return Error{std::string("sent a malformed reply: ") + exception.what()};
   }

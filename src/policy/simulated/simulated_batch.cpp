@@ -15,8 +15,9 @@ SimulatedBatch simulate_batch(std::span<const PolicyInput> inputs, std::span<Tra
   for (std::size_t index = 0; index < inputs.size() && batch.result; ++index) {
     const PolicyInput& input = inputs[index];
     toy_arm::plan_chunk(input, chunks[index]);
-    const auto tensor = std::ranges::find(input.tensors, kInputEffectTensorName, &Tensor::name);
-    if (tensor == input.tensors.end() || tensor->data.size() != 1) {
+    const std::vector<Tensor>& tensors = input.get_tensors();
+    const auto tensor = std::ranges::find(tensors, kInputEffectTensorName, &Tensor::name);
+    if (tensor == tensors.end() || tensor->data.size() != 1) {
       continue;
     }
     const auto effect = static_cast<InputEffect>(tensor->data[0]);

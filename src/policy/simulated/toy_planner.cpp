@@ -73,7 +73,7 @@ Goal make_braking_goal(const ArmState& state, double step_seconds) {
 
 std::optional<Goal> choose_goal(const PolicyInput& input, const ArmState& state,
                                 double step_seconds) {
-  const std::optional<Scene> scene = decode_scene(input.tensors);
+  const std::optional<Scene> scene = decode_scene(input.get_tensors());
   if (!scene || (!input.task && !scene->is_holding)) {
     return make_braking_goal(state, step_seconds);
   }

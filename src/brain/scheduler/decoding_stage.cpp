@@ -1,0 +1,187 @@
+#include "brain/scheduler/decoding_stage.h"
+
+#include <algorithm>
+
+#include "protocol/quarantine.h"
+
+namespace fleetbrain {
+namespace {
+
+// Robots whose jobs take this fraction of their horizon share half of the decoders. A job cannot be
+// preempted, so they could otherwise delay every other robot by that long.
+constexpr double kSlowJobFractionOfHorizon = 0.2;
+
+}  // namespace
+
+void DecodingStage::set_limits(const DecodingLimits& limits) {
+  limits_ = limits;
+  meter_ = DecodingMeter(limits);
+  jobs_.resize(limits.decoder_count);
+  predicted_batches_.resize(state_.workers.get_worker_count());
+  state_.max_batch_bytes = limits.max_batch_bytes;
+}
+
+void DecodingStage::submit_request(BrainTime now, QueuedRequest& request, RobotEntry& robot) {
+  if (jobs_.empty()) {
+    return queue_request(now, request.context, robot);
+  }
+  const Result<std::size_t> byte_count = environment_.count_decoded_bytes(request.input.tensors);
+  if (!byte_count) {
+    return refuse_input(now, request.context, byte_count.error());
+  }
+  if (*byte_count > limits_.max_batch_bytes) {
+    return refuse_input(now, request.context,
+                        Error{"the images decode to " + std::to_string(*byte_count) +
+                              " bytes, and the brain's memory limit allows a worker " +
+                              std::to_string(limits_.max_batch_bytes)});
+  }
+  if (*byte_count == 0) {
+    cancel_requests(robot.service.key);
+    meter_.record_request(0ns, 0);
+    return queue_request(now, request.context, robot);
+  }
+  request.decoded_bytes = *byte_count;
+  const auto [position, is_new] = waiting_positions_.try_emplace(robot.service.key);
+  if (is_new) {
+    position->second = waiting_requests_.emplace(waiting_requests_.end());
+  }
+  *position->second = std::exchange(request, {});
+  start_jobs(now);
+}
+
+void DecodingStage::cancel_requests(RobotKey robot_key) {
+  if (const auto position = waiting_positions_.find(robot_key);
+      position != waiting_positions_.end()) {
+    waiting_requests_.erase(position->second);
+    waiting_positions_.erase(position);
+  }
+  for (std::size_t index = 0; job_bytes_ > 0 && index < jobs_.size(); ++index) {
+    if (std::optional<Job>& job = jobs_[index];
+        job && job->request.context.robot_key == robot_key) {
+      job->is_cancelled = true;
+    }
+  }
+}
+
+void DecodingStage::start_jobs(BrainTime now) {
+  const std::size_t max_bytes = limits_.max_batch_bytes * state_.workers.get_worker_count();
+  const auto count_jobs = [&](const auto& predicate) {
+    return static_cast<std::size_t>(std::ranges::count_if(
+        jobs_, [&](const std::optional<Job>& job) { return job && predicate(*job); }));
+  };
+  for (auto next = waiting_requests_.begin(); next != waiting_requests_.end();) {
+    const auto request = next++;
+    const auto decoder = std::ranges::find_if(jobs_, std::logical_not());
+    if (decoder == jobs_.end() ||
+        job_bytes_ + state_.queue.get_decoded_bytes() + request->decoded_bytes > max_bytes) {
+      return;
+    }
+    const RobotKey key = request->context.robot_key;
+    const RobotEntry* robot = state_.robots.find_robot(key);
+    const bool is_slow = robot != nullptr && robot->is_slow_to_decode;
+    if (count_jobs([&](const Job& job) { return job.request.context.robot_key == key; }) > 0 ||
+        (is_slow && 2 * count_jobs(std::mem_fn(&Job::is_slow)) >= jobs_.size())) {
+      continue;
+    }
+    if (is_expired(now, *request)) {
+      replies_.send_go_local(now, request->context, proto::GoLocal::REASON_DEADLINE);
+    } else {
+      job_bytes_ += request->decoded_bytes;
+      Job& job = decoder->emplace(Job{std::move(*request), now, is_slow});
+      environment_.start_decoding(decoder - jobs_.begin(),
+                                  {key, std::exchange(job.request.input.tensors, {})});
+    }
+    waiting_requests_.erase(request);
+    waiting_positions_.erase(key);
+  }
+}
+
+void DecodingStage::handle_completion(BrainTime now, std::size_t decoder_index,
+                                      Result<SharedTensors> tensors) {
+  Job job = std::exchange(jobs_.at(decoder_index), std::nullopt).value();
+  RequestContext& context = job.request.context;
+  job_bytes_ -= job.request.decoded_bytes;
+  const Duration duration = std::max(now - job.start_time, 0ns);
+  meter_.record_request(duration, job.request.decoded_bytes);
+  state_.detect_overdue_batches(now);
+  if (RobotEntry* robot = state_.robots.find_robot(context.robot_key)) {
+    robot->is_slow_to_decode =
+        duration > scale_duration(context.horizon, kSlowJobFractionOfHorizon);
+    if (!tensors && !job.is_cancelled) {
+      refuse_input(now, context, tensors.error());
+    } else if (!job.is_cancelled) {
+      context.decoding_time = now - std::exchange(context.arrival_time, now);
+      job.request.input.decoded_tensors = *std::move(tensors);
+      QueuedRequest& request = state_.queue.prepare_request() = std::move(job.request);
+      queue_request(now, request.context, *robot);
+    }
+  }
+  handle_queue_change(now);
+}
+
+void DecodingStage::queue_request(BrainTime now, const RequestContext& context, RobotEntry& robot) {
+  state_.queue.insert_request(state_.planner.record_request(context, robot.service));
+  if (state_.workers.find_idle_worker()) {
+    state_.dispatch_time = now;
+  }
+}
+
+void DecodingStage::refuse_input(BrainTime now, const RequestContext& context, const Error& error) {
+  ++state_.counters.refused_input_count;
+  environment_.observe_refused_images(context.robot_key, error);
+  replies_.send_go_local(now, context, proto::GoLocal::REASON_INPUT_REFUSED,
+                         shorten_cause(error.message));
+}
+
+bool DecodingStage::is_expired(BrainTime now, const QueuedRequest& request) const {
+  return request.context.get_deadline() <
+         now + state_.workers.get_cost_model().predict_likely_time(1);
+}
+
+void DecodingStage::refuse_expired_requests(BrainTime now) {
+  std::erase_if(waiting_requests_, [&](const QueuedRequest& request) {
+    if (!is_expired(now, request)) {
+      return false;
+    }
+    replies_.send_go_local(now, request.context, proto::GoLocal::REASON_DEADLINE);
+    waiting_positions_.erase(request.context.robot_key);
+    return true;
+  });
+}
+
+void DecodingStage::handle_queue_change(BrainTime now) {
+  start_jobs(now);
+  if (std::exchange(has_prediction_, state_.queue.get_decoded_bytes() > 0) || has_prediction_) {
+    predict_batches();
+  }
+}
+
+// Assumes that each worker takes the first requests of one layout as soon as it is free.
+void DecodingStage::predict_batches() {
+  const RequestQueue::Entries& entries = state_.queue.get_entries();
+  auto next = entries.begin();
+  for (const std::size_t worker_index : state_.workers.sort_workers_by_free_time()) {
+    std::vector<SharedTensors> batch;
+    for (const auto first = next;
+         next != entries.end() && batch.size() < state_.workers.get_max_batch_size(); ++next) {
+      const QueuedRequest& request = next->second;
+      if (request.decoded_bytes > 0 && request.layout_hash == first->second.layout_hash) {
+        batch.push_back(request.input.decoded_tensors);
+      }
+    }
+    if (batch != predicted_batches_[worker_index]) {
+      environment_.predict_batch(worker_index, batch);
+      predicted_batches_[worker_index] = std::move(batch);
+    }
+  }
+}
+
+void DecodingStage::exclude_pause(Duration duration) {
+  for (std::optional<Job>& job : jobs_) {
+    if (job) {
+      job->start_time += duration;
+    }
+  }
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <list>
+#include <optional>
+#include <vector>
+
+#include "brain/scheduler/decoding_meter.h"
+#include "brain/scheduler/reply_sender.h"
+
+namespace fleetbrain {
+
+// Has the driver decode the images of admitted requests, before they join the RequestQueue.
+//
+// A robot has at most one waiting request and one job, so its jobs run one at a time and in order.
+// The decoded bytes of the jobs and of the RequestQueue are at most one batch for each worker.
+class DecodingStage {
+ public:
+  DecodingStage(SchedulerState& state, ReplySender& replies, BrainEnvironment& environment)
+      : state_(state), replies_(replies), environment_(environment) {}
+  // Call it before the first request.
+  void set_limits(const DecodingLimits& limits);
+
+  // `request` is the result of RequestQueue::prepare_request.
+  void submit_request(BrainTime now, QueuedRequest& request, RobotEntry& robot);
+  // Discards the robot's requests, which a newer one has overtaken.
+  void cancel_requests(RobotKey robot_key);
+  void handle_completion(BrainTime now, std::size_t decoder_index, Result<SharedTensors> tensors);
+  // Call it after requests have left the RequestQueue, or a batch has started or ended.
+  void handle_queue_change(BrainTime now);
+  void refuse_expired_requests(BrainTime now);
+  // The whole process was stopped, which says nothing about the running jobs.
+  void exclude_pause(Duration duration);
+
+  [[nodiscard]] const DecodingMeter& get_meter() const { return meter_; }
+
+ private:
+  struct Job {
+    QueuedRequest request;
+    BrainTime start_time;
+    bool is_slow = false;  // The robot's previous job was.
+    bool is_cancelled = false;
+  };
+
+  void start_jobs(BrainTime now);
+  void predict_batches();
+  // Queues the result of RequestQueue::prepare_request.
+  void queue_request(BrainTime now, const RequestContext& context, RobotEntry& robot);
+  void refuse_input(BrainTime now, const RequestContext& context, const Error& error);
+  [[nodiscard]] bool is_expired(BrainTime now, const QueuedRequest& request) const;
+
+  SchedulerState& state_;
+  ReplySender& replies_;
+  BrainEnvironment& environment_;
+  DecodingLimits limits_;
+  DecodingMeter meter_;
+  std::list<QueuedRequest> waiting_requests_;  // In order of arrival.
+  boost::unordered_flat_map<RobotKey, std::list<QueuedRequest>::iterator> waiting_positions_;
+  std::vector<std::optional<Job>> jobs_;  // By decoder.
+  std::size_t job_bytes_ = 0;
+  std::vector<std::vector<SharedTensors>> predicted_batches_;  // By worker.
+  bool has_prediction_ = false;
+};
+
+}  // namespace fleetbrain

@@ -1,0 +1,67 @@
+#include "server/decoding_pool.h"
+
+#include <pthread.h>
+
+#include <algorithm>
+
+#include "server/required_thread.h"
+
+namespace fleetbrain {
+namespace {
+
+constexpr std::size_t kMaxWorkerImageBytes = 1 << 30;
+// For each byte of a batch, there can be one in the queue, one in spare buffers, four in shared
+// memory and three in reference inputs. A progressive file needs six while it is decoded.
+constexpr std::size_t kMemoryBytesPerImageByte = 32;
+// A thread's stack and its allocator's arena count toward RLIMIT_DATA and RLIMIT_AS.
+constexpr std::size_t kMemoryBytesPerDecoder = 256 << 20;
+// With two, one robot's slow images do not block the others.
+constexpr std::size_t kMinDecoderCount = 2;
+// They exceed the rate that one brain's receive path allows.
+constexpr std::size_t kMaxDecoderCount = 64;
+
+}  // namespace
+
+DecodingLimits compute_decoding_limits(std::size_t memory_limit_bytes, std::size_t core_count,
+                                       std::size_t worker_count) {
+  return {
+      std::clamp(std::min(core_count, memory_limit_bytes / kMemoryBytesPerDecoder),
+                 kMinDecoderCount, kMaxDecoderCount),
+      std::min(kMaxWorkerImageBytes, memory_limit_bytes / kMemoryBytesPerImageByte / worker_count)};
+}
+
+DecodingPool::DecodingPool(const DecodingLimits& limits, std::size_t worker_count,
+                           CompletionHandler handle_completion)
+    : observation_decoder_(limits.max_batch_bytes * worker_count),
+      handle_completion_(std::move(handle_completion)),
+      decoders_(limits.decoder_count) {
+  for (std::size_t index = 0; index < decoders_.size(); ++index) {
+    decoders_[index].thread = start_required_thread<std::jthread>(
+        [this, index](const std::stop_token& stop_token) { run_decoder(stop_token, index); });
+  }
+}
+
+void DecodingPool::start_job(std::size_t decoder_index, DecodingJob job) {
+  Decoder& decoder = decoders_.at(decoder_index);
+  {
+    const std::lock_guard lock(decoder.mutex);
+    decoder.job = std::move(job);
+  }
+  decoder.wakeup.notify_one();
+}
+
+void DecodingPool::run_decoder(const std::stop_token& stop_token, std::size_t decoder_index) {
+  pthread_setname_np(pthread_self(), "decoder");
+  Decoder& decoder = decoders_[decoder_index];
+  while (true) {
+    std::unique_lock lock(decoder.mutex);
+    if (!decoder.wakeup.wait(lock, stop_token, [&] { return decoder.job.has_value(); })) {
+      return;
+    }
+    DecodingJob job = *std::exchange(decoder.job, std::nullopt);
+    lock.unlock();
+    handle_completion_(decoder_index, observation_decoder_.decode_tensors(std::move(job.tensors)));
+  }
+}
+
+}  // namespace fleetbrain
