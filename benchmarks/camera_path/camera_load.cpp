@@ -2,8 +2,8 @@
 // as JSON. Each request has three JPEG frames, of 60% to 140% of the mean size, and the tensor
 // "expected": the arm's target position in millimetres, and the checksum of each frame's pixels.
 
+#include <algorithm>
 #include <cstdio>
-#include <cstring>
 #include <list>
 #include <thread>
 
@@ -152,10 +152,10 @@ Result<> run_load(std::span<char*> arguments) {
         {.joints = toy_arm::get_joints(), .access_point = "ap-" + std::to_string(index / 20)},
         {.credentials_path = path,
          .journal_path = path + ".journal",
-         .capture_observation = [&, random = std::minstd_rand(index + 1)](
-                                    std::vector<Tensor>& tensors) mutable {
-           capture_observation(frames, arm.target_mm, random, tensors);
-         }});
+         .capture_observation =
+             [&, random = std::minstd_rand(index + 1)](std::vector<Tensor>& tensors) mutable {
+               capture_observation(frames, arm.target_mm, random, tensors);
+             }});
     RETURN_IF_ERROR(runtime);
     arm.runtime = *std::move(runtime);
     arm.runtime->set_activity_mode(ActivityMode::kForceActive);
@@ -183,7 +183,8 @@ int main(int argument_count, char** arguments) {
       argument_count > fleetbrain::kFixedArgumentCount
           ? fleetbrain::run_load(std::span(arguments, argument_count))
           : fleetbrain::Error{
-                "usage: camera_load WARM_UP_S DURATION_S WIDTH HEIGHT REQUEST_BYTES RGB_FRAMES_PATH "
+                "usage: camera_load WARM_UP_S DURATION_S WIDTH HEIGHT REQUEST_BYTES "
+                "RGB_FRAMES_PATH "
                 "CREDENTIALS..."};
   std::fprintf(stderr, "%s\n", result.error().message.c_str());
   return 2;

@@ -137,7 +137,7 @@ struct RobotEntry {
   Epoch verified_epoch;          // The newest grant whose MAC was checked.
   Epoch complete_request_epoch;  // Of the newest request that was not dropped.
   InputCheck input_check = InputCheck::kUnchecked;
-  bool is_slow_to_decode = false;  // See DecodingStage.
+  Duration decoding_time{};  // Of its newest job; see DecodingStage.
   ClockMapping clock;
   PlanChain plan;
   RobotService service;

@@ -17,7 +17,8 @@ class DecodingMeter {
 
   // Call it for each request that needs a worker. `duration` is the time for which it has occupied
   // a decoder, which includes waits for a core. Both are 0 for a request that needs no decoding.
-  void record_request(Duration duration, std::size_t decoded_bytes);
+  // `excluded_count` decoders are running jobs that are not recorded.
+  void record_request(Duration duration, std::size_t decoded_bytes, std::size_t excluded_count);
 
   [[nodiscard]] Duration get_mean_time() const { return from_seconds(mean_seconds_); }
   // 0 while the decoders are no limit.
@@ -29,6 +30,7 @@ class DecodingMeter {
   double sample_count_ = 0;
   double mean_seconds_ = 0;
   double mean_bytes_ = 0;
+  double mean_excluded_count_ = 0;
 };
 
 }  // namespace fleetbrain

@@ -7,9 +7,13 @@
 namespace fleetbrain {
 namespace {
 
-// Robots whose jobs take this fraction of their horizon share half of the decoders. A job cannot be
-// preempted, so they could otherwise delay every other robot by that long.
+// A job is slow if it takes this fraction of the horizon. It cannot be preempted, so outliers share
+// half of the decoders, and do not count in the time of a request.
 constexpr double kSlowJobFractionOfHorizon = 0.2;
+// An outlier is slow, and takes this many times as long as a fast request.
+constexpr int kOutlierFactor = 4;
+// How long one robot's fast request shows what the other robots' requests should cost.
+constexpr Duration kFastRequestLifetime = 10s;
 
 }  // namespace
 
@@ -37,7 +41,7 @@ void DecodingStage::submit_request(BrainTime now, QueuedRequest& request, RobotE
   }
   if (*byte_count == 0) {
     cancel_requests(robot.service.key);
-    meter_.record_request(0ns, 0);
+    record_request(now, 0ns, 0);
     return queue_request(now, request.context, robot);
   }
   request.decoded_bytes = *byte_count;
@@ -63,12 +67,38 @@ void DecodingStage::cancel_requests(RobotKey robot_key) {
   }
 }
 
+bool DecodingStage::is_slow(Duration job_time) const {
+  return job_time >
+         scale_duration(state_.admission.get_control().horizon, kSlowJobFractionOfHorizon);
+}
+
+bool DecodingStage::is_outlier(BrainTime now, Duration job_time) const {
+  return is_slow(job_time) && job_time > kOutlierFactor * fast_job_time_ &&
+         now < fast_finish_time_ + kFastRequestLifetime;
+}
+
+void DecodingStage::record_request(BrainTime now, Duration job_time, std::size_t decoded_bytes) {
+  if (!is_slow(job_time)) {
+    fast_finish_time_ = now;
+    fast_job_time_ = job_time;
+  }
+  // The earlier samples have turned out to be outliers.
+  if (is_outlier(now, meter_.get_mean_time())) {
+    meter_ = DecodingMeter(limits_);
+  }
+  if (!is_outlier(now, job_time)) {
+    meter_.record_request(job_time, decoded_bytes, count_outlier_jobs());
+  }
+}
+
+std::size_t DecodingStage::count_outlier_jobs() const {
+  return job_bytes_ == 0 ? 0 : std::ranges::count_if(jobs_, [](const std::optional<Job>& job) {
+    return job && job->is_outlier;
+  });
+}
+
 void DecodingStage::start_jobs(BrainTime now) {
   const std::size_t max_bytes = limits_.max_batch_bytes * state_.workers.get_worker_count();
-  const auto count_jobs = [&](const auto& predicate) {
-    return static_cast<std::size_t>(std::ranges::count_if(
-        jobs_, [&](const std::optional<Job>& job) { return job && predicate(*job); }));
-  };
   for (auto next = waiting_requests_.begin(); next != waiting_requests_.end();) {
     const auto request = next++;
     const auto decoder = std::ranges::find_if(jobs_, std::logical_not());
@@ -78,16 +108,19 @@ void DecodingStage::start_jobs(BrainTime now) {
     }
     const RobotKey key = request->context.robot_key;
     const RobotEntry* robot = state_.robots.find_robot(key);
-    const bool is_slow = robot != nullptr && robot->is_slow_to_decode;
-    if (count_jobs([&](const Job& job) { return job.request.context.robot_key == key; }) > 0 ||
-        (is_slow && 2 * count_jobs(std::mem_fn(&Job::is_slow)) >= jobs_.size())) {
+    const bool is_outlier_job = robot != nullptr && is_outlier(now, robot->decoding_time);
+    const auto has_same_robot = [&](const std::optional<Job>& job) {
+      return job && job->request.context.robot_key == key;
+    };
+    if (std::ranges::any_of(jobs_, has_same_robot) ||
+        (is_outlier_job && 2 * count_outlier_jobs() >= jobs_.size())) {
       continue;
     }
     if (is_expired(now, *request)) {
       replies_.send_go_local(now, request->context, proto::GoLocal::REASON_DEADLINE);
     } else {
       job_bytes_ += request->decoded_bytes;
-      Job& job = decoder->emplace(Job{std::move(*request), now, is_slow});
+      Job& job = decoder->emplace(Job{std::move(*request), now, is_outlier_job});
       environment_.start_decoding(decoder - jobs_.begin(),
                                   {key, std::exchange(job.request.input.tensors, {})});
     }
@@ -102,11 +135,10 @@ void DecodingStage::handle_completion(BrainTime now, std::size_t decoder_index,
   RequestContext& context = job.request.context;
   job_bytes_ -= job.request.decoded_bytes;
   const Duration duration = std::max(now - job.start_time, 0ns);
-  meter_.record_request(duration, job.request.decoded_bytes);
+  record_request(now, duration, job.request.decoded_bytes);
   state_.detect_overdue_batches(now);
   if (RobotEntry* robot = state_.robots.find_robot(context.robot_key)) {
-    robot->is_slow_to_decode =
-        duration > scale_duration(context.horizon, kSlowJobFractionOfHorizon);
+    robot->decoding_time = duration;
     if (!tensors && !job.is_cancelled) {
       refuse_input(now, context, tensors.error());
     } else if (!job.is_cancelled) {

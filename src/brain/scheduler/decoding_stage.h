@@ -37,10 +37,15 @@ class DecodingStage {
   struct Job {
     QueuedRequest request;
     BrainTime start_time;
-    bool is_slow = false;  // The robot's previous job was.
+    bool is_outlier = false;  // See is_outlier().
     bool is_cancelled = false;
   };
 
+  [[nodiscard]] bool is_slow(Duration job_time) const;
+  // Whether a job is slow, and much slower than other robots' requests.
+  [[nodiscard]] bool is_outlier(BrainTime now, Duration job_time) const;
+  [[nodiscard]] std::size_t count_outlier_jobs() const;
+  void record_request(BrainTime now, Duration job_time, std::size_t decoded_bytes);
   void start_jobs(BrainTime now);
   void predict_batches();
   // Queues the result of RequestQueue::prepare_request.
@@ -57,6 +62,9 @@ class DecodingStage {
   boost::unordered_flat_map<RobotKey, std::list<QueuedRequest>::iterator> waiting_positions_;
   std::vector<std::optional<Job>> jobs_;  // By decoder.
   std::size_t job_bytes_ = 0;
+  // Of the newest request that was not slow.
+  BrainTime fast_finish_time_ = BrainTime::min();
+  Duration fast_job_time_{};
   std::vector<std::vector<SharedTensors>> predicted_batches_;  // By worker.
   bool has_prediction_ = false;
 };

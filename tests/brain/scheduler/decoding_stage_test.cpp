@@ -21,7 +21,6 @@ class DecodingStageTest : public testing::Test, public BrainHarness {
   };
 
   void start_decoders(std::size_t decoder_count, std::size_t max_batch_bytes = 1 << 30) {
-    has_fixed_start = false;
     core->set_decoding_limits({decoder_count, max_batch_bytes});
   }
 
@@ -54,7 +53,8 @@ class DecodingStageTest : public testing::Test, public BrainHarness {
     jobs[decoder_index] = {std::move(job), now + duration};
   }
 
-  void predict_batch(std::size_t /*worker_index*/, std::span<const SharedTensors> tensors) override {
+  void predict_batch(std::size_t /*worker_index*/,
+                     std::span<const SharedTensors> tensors) override {
     predicted_batch.assign(tensors.begin(), tensors.end());
   }
 
@@ -180,17 +180,17 @@ TEST_F(DecodingStageTest, RequestThatCannotBeDecodedInTimeIsRefused) {
 TEST_F(DecodingStageTest, DecodersLimitTheCapacityAndTheRate) {
   start_decoders(2);
   time_per_byte = 20ms;
-  start_camera_robots(20);
+  start_camera_robots(14);
   run_with_decoders(3s);
   reset_counts();
   run_with_decoders(5s);
   const BrainStatus status = core->get_status(now);
   EXPECT_NEAR(status.capacity_hz, 90, 2);
-  EXPECT_NEAR(status.rate_hz, 4.3, 0.2);
+  EXPECT_NEAR(status.rate_hz, 6.2, 0.2);
   for (const Robot& robot : robots) {
     EXPECT_EQ(robot.go_local_count, 0);
     EXPECT_EQ(robot.uncovered_time, 0ns);
-    EXPECT_GE(robot.chunk_count, 19);
+    EXPECT_GE(robot.chunk_count, 29);
   }
 }
 
@@ -204,7 +204,8 @@ TEST_F(DecodingStageTest, ShedRobotsCostNoDecoding) {
   run_with_decoders(5s);
   EXPECT_GT(core->get_status(now).shed_robot_count, 100);
   EXPECT_GT(job_count - first_job_count, 400);
-  EXPECT_NEAR(core->get_counters().chunk_count - first_chunk_count, job_count - first_job_count, 10);
+  EXPECT_NEAR(static_cast<double>(core->get_counters().chunk_count - first_chunk_count),
+              job_count - first_job_count, 10);
 }
 
 TEST_F(DecodingStageTest, MemoryBoundsTheBatchTheQueueAndTheCapacity) {
@@ -232,6 +233,14 @@ TEST_F(DecodingStageTest, SlowRobotsLeaveDecodersForTheOthers) {
     EXPECT_LT(robots[index].max_hold_time, 50ms);
     EXPECT_GT(robots[index].chunk_count, 20);
   }
+}
+
+TEST_F(DecodingStageTest, RobotsThatAreAllSlowUseEveryDecoder) {
+  start_decoders(8);
+  start_camera_robots(6, /*tensor_size=*/34);
+  run_with_decoders(5s);
+  EXPECT_NEAR(core->get_status(now).capacity_hz, 0.9 * 8 / 0.17, 1);
+  EXPECT_GT(job_count, 6 * 25);
 }
 
 TEST_F(DecodingStageTest, PredictsTheNextBatch) {

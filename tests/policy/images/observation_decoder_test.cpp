@@ -15,7 +15,8 @@ class ObservationDecoderTest : public testing::Test {
  protected:
   static Tensor make_jpeg(std::uint32_t seed) {
     Tensor jpeg;
-    EXPECT_TRUE(JpegEncoder().compress_image(make_test_image("wrist", {32, 48, 3}, seed), 80, jpeg));
+    EXPECT_TRUE(
+        JpegEncoder().compress_image(make_test_image("wrist", {32, 48, 3}, seed), 80, jpeg));
     return jpeg;
   }
 
