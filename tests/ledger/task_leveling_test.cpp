@@ -302,7 +302,7 @@ TEST(PoolViewTest, HeldRobotsKeepASmallDemandThatSpreadsThem) {
   config.policy.idle_mode = IdleMode::kHold;
   BrainTime now{1s};
   PoolView pool;
-  pool.update_config(now, config, SiteId{0});
+  pool.update_config(now, std::make_shared<ClusterConfig>(config), SiteId{0});
   proto::LoadReport report;
   report.set_min_rate_hz(5);
   report.set_site_robot_count(100);

@@ -26,11 +26,9 @@ void LedgerLink::update_config(const ClusterConfig& config) {
   nominal_rate_hz_ = config.control.rate_hz;
   std::erase_if(sites_, [&](const auto& site) { return config.find_site(site.first) == nullptr; });
   joint_fingerprint_ = compute_joint_fingerprint(config.policy.joints);
+  site_selector_.update_config(config, brain_id_);
   for (const SiteConfig& site : config.sites) {
-    const std::vector<SubsetMember> subset = compute_site_subset(config, site.id);
-    sites_[site.id].uses_brain =
-        std::ranges::binary_search(subset, brain_id_, {}, &SubsetMember::brain_id);
-    sites_[site.id].calls.set_brain_count(subset.size());
+    sites_[site.id].calls.set_brain_count(site_selector_.get_subset_size(site.id));
   }
 }
 
@@ -170,7 +168,7 @@ void LedgerLink::send_load_reports(BrainTime now, const BrainStatus& status,
     totals.demand_hz += site.get_totals(now).demand_hz;
   }
   for (const auto& [site_id, site] : sites_) {
-    if (!site.uses_brain && site.present.robot_count == 0) {
+    if (!site_selector_.is_selected(now, site_id) && site.present.robot_count == 0) {
       continue;
     }
     proto::LedgerRequest request;
@@ -187,7 +185,13 @@ void LedgerLink::send_load_reports(BrainTime now, const BrainStatus& status,
       }
     }
     isolation_.report_quarantines(now, site_id, report);
+    site_selector_.annotate_report(now, site_id, report);
     submit_request(now, {.site_id = site_id}, std::move(request));
+  }
+  if (const std::optional<SiteId> site_id = site_selector_.select_offer_site(now, shared_fields)) {
+    proto::LedgerRequest request;
+    request.mutable_capacity_offer();
+    submit_request(now, {.site_id = *site_id, .is_offer = true}, std::move(request));
   }
 }
 
@@ -211,7 +215,11 @@ void LedgerLink::handle_response(BrainTime now, std::uint64_t request_id,
   } else if (response.has_sync_reply()) {
     *message.mutable_sync_reply() = response.sync_reply();
   } else {
-    handle_report_reply(now, request_id, pending.site_id, response.load_report_reply());
+    site_selector_.record_reply(now, pending.site_id, now - (pending.expiry - kRequestTimeout),
+                                response.load_report_reply());
+    if (!pending.is_offer) {
+      handle_report_reply(now, request_id, pending.site_id, response.load_report_reply());
+    }
     return;
   }
   const RobotKey key = make_robot_key(pending.site_id, pending.robot_id.value_or(RobotId{}));

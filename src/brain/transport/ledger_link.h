@@ -9,6 +9,7 @@
 #include "brain/transport/call_window.h"
 #include "brain/transport/channel_table.h"
 #include "config/cluster_config.h"
+#include "ledger/placement/site_selector.h"
 
 namespace fleetbrain {
 
@@ -42,7 +43,6 @@ class LedgerLink {
     double demand_hz = 0;
   };
   struct Site {
-    bool uses_brain = false;
     std::uint64_t revocation_version = 0;
     RobotTotals present;  // The robots that send requests to this brain.
     RobotTotals placed;   // According to the site's leader.
@@ -59,10 +59,11 @@ class LedgerLink {
   struct PendingRequest {
     BrainTime expiry;
     SiteId site_id;
-    std::optional<RobotId> robot_id;  // Absent for a load report.
+    std::optional<RobotId> robot_id;  // Absent for a load report or an offer.
     Endpoint source;
     bool allows_deferred_reply = false;
     bool has_attempt = false;  // The sync reports an open attempt.
+    bool is_offer = false;
   };
 
   // Sets Site::present, and returns the fields that the reports to all sites share.
@@ -85,6 +86,7 @@ class LedgerLink {
   RobotTable& robots_;
   FaultIsolation& isolation_;
   BrainEnvironment& environment_;
+  SiteSelector site_selector_;
   std::map<SiteId, Site> sites_;
   std::map<std::uint64_t, PendingRequest> pending_requests_;  // By id, and so by expiry.
   std::uint64_t last_request_id_ = 0;

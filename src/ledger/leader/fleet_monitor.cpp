@@ -172,6 +172,7 @@ void FleetMonitor::sample_fleet(BrainTime now) {
   sample.set_turnaround_p50_us(compute_percentile(turnarounds, 50));
   sample.set_turnaround_p99_us(compute_percentile(turnarounds, 99));
   sample.set_queued_task_count(context_.state.get_tasks().get_task_count(proto::TASK_STATE_QUEUED));
+  context_.placement.sample_demand(now, sample.queued_task_count());
   sample.set_pick_count(context_.state.get_history().get_record().pick_count());
   if (samples_.size() > kMaxSampleCount) {
     samples_.pop_front();
@@ -215,6 +216,9 @@ proto::SiteStatus FleetMonitor::get_site_status(BrainTime now, std::size_t sampl
     proto::BrainSummary& brain = *status.add_brains();
     *brain.mutable_report() = std::move(load.report);
     brain.set_is_lost(load.is_lost);
+  }
+  for (proto::ZoneStatus& zone : context_.placement.get_zone_statuses()) {
+    *status.add_zones() = std::move(zone);
   }
   status.mutable_history()->Add(
       samples_.end() - static_cast<std::ptrdiff_t>(std::min(sample_count, samples_.size())),

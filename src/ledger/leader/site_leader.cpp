@@ -52,6 +52,10 @@ void SiteLeader::handle_request(BrainTime now, const LedgerRequest& request,
     robots_.handle_call(now, request.robot_call(), std::move(callback));
   } else if (request.has_load_report()) {
     handle_load_report(now, request.load_report(), std::move(callback));
+  } else if (request.has_capacity_offer()) {
+    LedgerResponse response;
+    *response.mutable_load_report_reply() = context_.placement.handle_capacity_offer(now);
+    callback(now, std::move(response));
   } else if (context_.commands.is_full()) {
     callback(now, make_error_response(LedgerResponse::STATUS_OVERLOADED,
                                       "the site's leader has too many requests in progress"));

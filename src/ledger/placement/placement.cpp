@@ -4,8 +4,12 @@
 #include <tuple>
 #include <unordered_map>
 
+#include "ledger/placement/brain_balancer.h"
+#include "ledger/placement/brain_ranking.h"
 #include "ledger/placement/joint_compatibility.h"
+#include "ledger/placement/scaling_advisor.h"
 #include "ledger/placement/site_subset.h"
+#include "ledger/placement/zone_balancer.h"
 #include "support/common/random.h"
 
 namespace fleetbrain {
@@ -13,34 +17,14 @@ namespace {
 
 // Exceeds the time until a move shows in the reports of both brains to every site.
 constexpr Duration kMinOwnershipDuration = kLoadReportInterval * 5;
-// The fraction of a brain's excess robots that leave per kSyncInterval. It is below 1, so that
-// leaders that act on the same delayed reports do not overshoot together.
-constexpr double kRebalancingGain = 0.7;
-// The hysteresis per unit of distance from the loads at which imbalance lowers a request rate.
-constexpr double kHysteresisSlope = 0.25;
-// The least hysteresis, as a fraction of the load. It exceeds the noise of the sites' mean demands.
-constexpr double kMinHysteresisFraction = 0.05;
-// Scales the probability of a move's target that is kSuspect or shares a failure domain with the
-// owner: the target is the standby during the move. Above 0, so that every imbalance is corrected.
-constexpr double kRiskyTargetWeight = 0.02;
 
 struct RobotRecord {
   RobotBrains brains;
   std::uint32_t owner_rack = 0;  // As counted in the standby's standby_counts_by_rack.
   BrainTime next_move_time;
+  BrainTime move_advice_expiry = BrainTime::min();
   JointCompatibility joints;
 };
-
-// How likely one failure takes both of a robot's brains; 0 is best. The site's replicas are the
-// worst domain to share: without them, a robot can get no further grant.
-int rank_shared_domains(const BrainView& owner, const BrainView& standby) {
-  return (owner.is_replica && standby.is_replica ? 2 : 0) + (owner.rack == standby.rack ? 1 : 0);
-}
-
-// The cost that moves minimize. A refused robot needs capacity now, so the current load counts too.
-double compute_move_cost(const BrainView& brain, bool is_urgent) {
-  return std::max(brain.get_mean_load(), is_urgent ? brain.get_current_load() : 0);
-}
 
 // A brain that has never run a batch cannot tell that its policy has hung, and each such brain in a
 // row costs a refused robot almost half a horizon.
@@ -56,8 +40,7 @@ class Placement::Implementation {
       : site_id_(site_id), random_(random_seed) {}
 
   void update_config(BrainTime now, const std::shared_ptr<const ClusterConfig>& config) {
-    directory_.update_config(config);
-    pool_.update_config(now, *config, site_id_);
+    pool_.update_config(now, config, site_id_);
     const SiteConfig* site = config->find_site(site_id_);
     expected_robot_count_ = site != nullptr ? static_cast<int>(site->expected_robot_count) : 0;
   }
@@ -65,11 +48,29 @@ class Placement::Implementation {
   proto::LoadReportReply handle_load_report(BrainTime now, const proto::LoadReport& report) {
     pool_.record_report(now, report);
     pool_.refresh_loads(now);
-    const int placed_count = pool_.get_brain(now, BrainId{report.brain_id()}).placed_count;
+    const BrainView& brain = pool_.get_brain(now, BrainId{report.brain_id()});
+    const int placed_count = brain.placed_count;
     proto::LoadReportReply reply;
     reply.set_placed_robot_count(placed_count);
     reply.set_placed_demand_hz(static_cast<float>(placed_count * pool_.get_robot_demand_hz()));
+    reply.set_needs_brain(!brain.is_in_subset && (brain.has_leases() || pool_.lacks_capacity(now)));
     return reply;
+  }
+
+  proto::LoadReportReply handle_capacity_offer(BrainTime now) {
+    pool_.refresh_loads(now);
+    proto::LoadReportReply reply;
+    reply.set_needs_brain(pool_.lacks_capacity(now));
+    return reply;
+  }
+
+  void sample_demand(BrainTime now, std::uint64_t queued_task_count) {
+    pool_.refresh_loads(now);
+    advisor_.record_sample(now, pool_, queued_task_count);
+  }
+
+  [[nodiscard]] std::vector<proto::ZoneStatus> get_zone_statuses() const {
+    return advisor_.describe_zones(pool_);
   }
 
   BrainView* find_owner(BrainTime now, RobotId robot_id) {
@@ -86,6 +87,10 @@ class Placement::Implementation {
     count_robot(now, robot, -1);
     if (robot.brains.owner != brains.owner) {
       robot.next_move_time = now + kMinOwnershipDuration;
+      if (robot.brains.owner && brains.owner && now >= robot.move_advice_expiry) {
+        pool_.record_departure(now, *robot.brains.owner);
+      }
+      robot.move_advice_expiry = BrainTime::min();
     }
     robot.brains = brains;
     robot.owner_rack = brains.owner ? pool_.get_brain(now, *brains.owner).rack : 0;
@@ -104,8 +109,11 @@ class Placement::Implementation {
     } else if (failure_report.is_served) {
       joints.record_match(pool_.get_brain(now, *brains.owner));
     }
-    const bool needs_standby = is_unusable(now, brains.standby, failure_report.standby_unusable) ||
-                               !joints.is_compatible(pool_.get_brain(now, *brains.standby));
+    const bool needs_standby =
+        is_unusable(now, brains.standby, failure_report.standby_unusable) ||
+        !joints.is_compatible(pool_.get_brain(now, *brains.standby)) ||
+        (brains.owner && !is_valid_pair(pool_.get_brain(now, *brains.owner),
+                                        pool_.get_brain(now, *brains.standby)));
     const bool has_failed_owner =
         (failure_report.owner_unusable || failure_report.is_unanswered || !brains.owner) &&
         is_unusable(now, brains.owner, failure_report.owner_unusable);
@@ -142,20 +150,7 @@ class Placement::Implementation {
                             : plan_move(now, robot_id, /*is_urgent=*/false, std::nullopt);
   }
 
-  [[nodiscard]] const BrainDirectory& get_directory() const { return directory_; }
-
-  [[nodiscard]] std::vector<BrainLoad> get_brain_loads(BrainTime now) const {
-    std::vector<BrainLoad> loads;
-    for (const BrainView& brain : pool_.get_brains()) {
-      if (brain.report && brain.is_configured) {
-        loads.push_back({*brain.report, PoolView::is_lost(now, brain)});
-      } else if (brain.weight > 0 && PoolView::is_lost(now, brain)) {
-        loads.push_back({.is_lost = true});
-        loads.back().report.set_brain_id(brain.id.value);
-      }
-    }
-    return loads;
-  }
+  [[nodiscard]] const PoolView& get_pool() const { return pool_; }
 
  private:
   // With `has_failure_report`, the brain also becomes kSuspect for all other robots.
@@ -182,7 +177,7 @@ class Placement::Implementation {
       return;
     }
     placed_robot_count_ += change;
-    pool_.get_brain(now, *robot.brains.owner).placed_count += change;
+    pool_.count_placed_robot(now, *robot.brains.owner, change);
     if (robot.brains.standby) {
       BrainView& standby = pool_.get_brain(now, *robot.brains.standby);
       standby.standby_counts_by_rack[robot.owner_rack] += change;
@@ -196,7 +191,8 @@ class Placement::Implementation {
   template <typename ComputeScore>
   std::optional<std::size_t> choose_brain(BrainTime now, const JointCompatibility& joints,
                                           const RobotBrains& excluded,
-                                          const ComputeScore& compute_score) {
+                                          const ComputeScore& compute_score,
+                                          bool requires_home = false) {
     const std::vector<std::size_t>& subset = pool_.get_subset();
     std::optional<std::size_t> best_index;
     std::invoke_result_t<ComputeScore, const BrainView&, BrainHealth> best_score{};
@@ -205,7 +201,8 @@ class Placement::Implementation {
       const BrainView& brain = pool_.get_brains()[subset[(offset + position) % subset.size()]];
       const BrainHealth health = PoolView::get_health(now, brain);
       if (health == BrainHealth::kUnusable || brain.id == excluded.owner ||
-          brain.id == excluded.standby || !joints.is_compatible(brain)) {
+          brain.id == excluded.standby || !joints.is_compatible(brain) ||
+          (requires_home && !brain.is_home())) {
         continue;
       }
       if (const auto score = compute_score(brain, health); !best_index || score < best_score) {
@@ -221,7 +218,7 @@ class Placement::Implementation {
                                                      const RobotBrains& excluded,
                                                      const FailureReport& failure_report) {
     return choose_brain(now, joints, excluded, [&](const BrainView& brain, BrainHealth health) {
-      return std::tuple(health, is_untested(brain, failure_report),
+      return std::tuple(health, is_untested(brain, failure_report), rank_zone(pool_, brain),
                         brain.get_mean_load() + brain.load_per_robot);
     });
   }
@@ -232,11 +229,12 @@ class Placement::Implementation {
     std::vector<BrainId> lost_ids;
     for (const std::size_t index : pool_.get_subset()) {
       const BrainView& brain = pool_.get_brains()[index];
-      if (PoolView::is_lost(now, brain) && brain.id != failed.owner && brain.id != failed.standby) {
+      if (PoolView::is_lost(now, brain) && brain.id != failed.owner && brain.id != failed.standby &&
+          failed.owner && is_valid_pair(pool_.get_brain(now, *failed.owner), brain)) {
         lost_ids.push_back(brain.id);
       }
     }
-    if (!failed.owner || lost_ids.empty()) {
+    if (lost_ids.empty()) {
       return {};
     }
     const BrainId standby = lost_ids[random_.draw_index(lost_ids.size())];
@@ -251,7 +249,8 @@ class Placement::Implementation {
         now, /*joints=*/{}, excluded, [&](const BrainView& brain, BrainHealth health) {
           const bool is_doubtful = health != BrainHealth::kHealthy && brain.report;
           const double fraction = (brain.placed_count + 0.5) / std::max(brain.weight, 1e-6);
-          return std::tuple(is_doubtful, fraction * brain.load_per_robot, brain.get_mean_load());
+          return std::tuple(is_doubtful, rank_zone(pool_, brain), fraction * brain.load_per_robot,
+                            brain.get_mean_load());
         });
   }
 
@@ -275,12 +274,16 @@ class Placement::Implementation {
                                      !is_unusable(now, reachable, false) &&
                                      joints.is_compatible(pool_.get_brain(now, *reachable)) &&
                                      !is_untested(pool_.get_brain(now, *reachable), failure_report);
-    const BrainId owner =
-        is_reachable_usable && pool_.get_brain(now, *reachable).get_mean_load() <
-                                   kAmpleCapacityLoad * pool_.get_nominal_rate_load()
-            ? *reachable
-            : pool_.get_brains()[*index].id;
-    const bool uses_reachable = is_reachable_usable && reachable != owner;
+    const BrainId owner = is_reachable_usable &&
+                                  pool_.get_brain(now, *reachable).get_mean_load() <
+                                      kAmpleCapacityLoad * pool_.get_nominal_rate_load() &&
+                                  rank_zone(pool_, pool_.get_brain(now, *reachable)) <=
+                                      rank_zone(pool_, pool_.get_brains()[*index])
+                              ? *reachable
+                              : pool_.get_brains()[*index].id;
+    const bool uses_reachable =
+        is_reachable_usable && reachable != owner &&
+        is_valid_pair(pool_.get_brain(now, owner), pool_.get_brain(now, *reachable));
     const std::optional<BrainId> standby =
         uses_reachable ? reachable
                        : choose_standby(now, joints, owner, failed.owner, failure_report);
@@ -292,8 +295,8 @@ class Placement::Implementation {
   // healthy or reachable when it was chosen. One sample a call keeps the cost constant in a pool
   // that has no alternative.
   bool has_better_standby(BrainTime now, const RobotRecord& robot) {
-    const int rank = rank_shared_domains(pool_.get_brain(now, *robot.brains.owner),
-                                         pool_.get_brain(now, *robot.brains.standby));
+    const int rank = rank_standby(pool_.get_brain(now, *robot.brains.owner),
+                                  pool_.get_brain(now, *robot.brains.standby));
     const std::vector<std::size_t>& subset = pool_.get_subset();
     if (rank == 0 || now < robot.next_move_time || subset.empty()) {
       return false;
@@ -301,7 +304,7 @@ class Placement::Implementation {
     const BrainView& sample = pool_.get_brains()[subset[random_.draw_index(subset.size())]];
     return PoolView::get_health(now, sample) == BrainHealth::kHealthy &&
            robot.joints.is_compatible(sample) &&
-           rank_shared_domains(pool_.get_brain(now, *robot.brains.owner), sample) < rank;
+           rank_standby(pool_.get_brain(now, *robot.brains.owner), sample) < rank;
   }
 
   // Spreads the orphans of the owner, and of its whole rack, evenly over the other racks.
@@ -319,49 +322,12 @@ class Placement::Implementation {
       const bool is_doubtful =
           health != BrainHealth::kHealthy &&
           (brain.report || excluded.has_value() || PoolView::is_report_overdue(now, brain));
-      return std::tuple(is_doubtful, is_untested(brain, failure_report),
-                        rank_shared_domains(owner, brain),
+      return std::tuple(is_doubtful, is_untested(brain, failure_report), rank_standby(owner, brain),
                         (fraction + 2 * owner_failover_count) * brain.load_per_robot);
     };
     const std::optional<std::size_t> index =
-        choose_brain(now, joints, {owner_id, excluded}, compute_score);
+        choose_brain(now, joints, {owner_id, excluded}, compute_score, !owner.is_home());
     return index ? std::optional(pool_.get_brains()[*index].id) : std::nullopt;
-  }
-
-  // Draws a brain in proportion to the demand that it lacks to reach `level`.
-  const BrainView* draw_target(BrainTime now, const JointCompatibility& joints,
-                               const BrainView& source, double level, bool is_urgent,
-                               std::optional<BrainId> excluded) {
-    const BrainHealth worst_health = is_urgent ? BrainHealth::kSuspect : BrainHealth::kHealthy;
-    const BrainView* target = nullptr;
-    double total_weight = 0;
-    for (const std::size_t index : pool_.get_subset()) {
-      const BrainView& brain = pool_.get_brains()[index];
-      const double cost = compute_move_cost(brain, is_urgent);
-      const BrainHealth health = PoolView::get_health(now, brain);
-      if (cost < level && health <= worst_health && brain.id != excluded &&
-          joints.is_compatible(brain) && exceeds_hysteresis(source, brain, is_urgent)) {
-        const bool is_risky =
-            health != BrainHealth::kHealthy || rank_shared_domains(source, brain) > 0;
-        const double weight =
-            (level - cost) * brain.capacity_hz * (is_risky ? kRiskyTargetWeight : 1);
-        total_weight += weight;
-        target = random_.draw_bernoulli(weight / total_weight) ? &brain : target;
-      }
-    }
-    return target;
-  }
-
-  // Imbalance lowers no rate below get_nominal_rate_load(), and above a load of 1 it only shifts
-  // the reduction between robots, so the hysteresis grows with the distance from that interval.
-  [[nodiscard]] bool exceeds_hysteresis(const BrainView& source, const BrainView& target,
-                                        bool is_urgent) const {
-    const double source_cost = compute_move_cost(source, is_urgent);
-    const double target_cost = compute_move_cost(target, is_urgent) + target.load_per_robot;
-    const double distance = std::max(pool_.get_nominal_rate_load() - source_cost, source_cost - 1);
-    const double hysteresis =
-        std::max(kHysteresisSlope * distance, kMinHysteresisFraction * source_cost);
-    return source_cost - target_cost > source.load_per_robot / 2 + hysteresis;
   }
 
   // The only rule that moves a robot for load. Each robot draws independently, so the flows out of
@@ -371,27 +337,59 @@ class Placement::Implementation {
                               std::optional<BrainId> excluded) {
     RobotRecord& robot = robots_[robot_id];
     const BrainView& source = pool_.get_brain(now, *robot.brains.owner);
-    const double level = std::max(pool_.get_subset_load(), is_urgent ? 1.0 : 0.0);
+    if (!is_urgent && now >= robot.next_move_time && draw_zone_departure(pool_, source, random_)) {
+      if (source.is_home()) {
+        return advise_move(now, robot_id, draw_overflow_target(now, pool_, robot.joints, random_));
+      }
+      return plan_return(now, robot_id, exceeds_zone_share(pool_, source));
+    }
+    const double level =
+        is_urgent ? std::max(pool_.get_subset_load(), 1.0) : pool_.get_zone_load(source.zone_index);
     const double excess_fraction = 1 - level / compute_move_cost(source, is_urgent);
     const bool is_due = is_urgent || (now >= robot.next_move_time &&
                                       random_.draw_bernoulli(kRebalancingGain * excess_fraction));
-    const BrainView* target =
-        is_due ? draw_target(now, robot.joints, source, level, is_urgent, excluded) : nullptr;
+    const BrainView* target = is_due ? draw_target(now, pool_, robot.joints, source,
+                                                   {level, is_urgent, excluded}, random_)
+                                     : nullptr;
+    return target == nullptr || is_valid_pair(source, *target)
+               ? advise_move(now, robot_id, target)
+               : plan_return(now, robot_id, /*is_forced=*/false);
+  }
+
+  // Moves a robot to its standby at home. A full brain declines that, unless `is_forced`.
+  PlacementDecision plan_return(BrainTime now, RobotId robot_id, bool is_forced) {
+    RobotRecord& robot = robots_[robot_id];
+    const BrainView& standby = pool_.get_brain(now, *robot.brains.standby);
+    if (PoolView::get_health(now, standby) != BrainHealth::kHealthy ||
+        !can_pass_through_home(pool_, pool_.get_brain(now, *robot.brains.owner))) {
+      return {};
+    }
+    const PlacementDecision decision = advise_move(now, robot_id, &standby);
+    if (!is_forced || standby.get_mean_load() < kZoneFillLoad) {
+      return decision;
+    }
+    const RobotBrains brains{standby.id, choose_standby(now, robot.joints, standby.id, {}, {})};
+    set_robot_brains(now, robot_id, brains);
+    return {.new_owner = brains.owner, .new_standby = brains.standby};
+  }
+
+  PlacementDecision advise_move(BrainTime now, RobotId robot_id, const BrainView* target) {
     if (target == nullptr) {
       return {};
     }
-    robot.next_move_time = now + kMinOwnershipDuration;
+    RobotRecord& robot = robots_[robot_id];
+    robot.next_move_time = robot.move_advice_expiry = now + kMinOwnershipDuration;
     if (target->id == robot.brains.standby) {
       return {.move_to_standby = true};
     }
-    set_robot_brains(now, robot_id, {source.id, target->id});
+    set_robot_brains(now, robot_id, {robot.brains.owner, target->id});
     return {.new_standby = target->id, .move_to_standby = true};
   }
 
   SiteId site_id_;
   Random random_;
-  BrainDirectory directory_;
   PoolView pool_;
+  ScalingAdvisor advisor_;
   std::unordered_map<RobotId, RobotRecord> robots_;
   int expected_robot_count_ = 0;
   int placed_robot_count_ = 0;
@@ -414,6 +412,18 @@ proto::LoadReportReply Placement::handle_load_report(BrainTime now,
   return implementation_->handle_load_report(now, report);
 }
 
+proto::LoadReportReply Placement::handle_capacity_offer(BrainTime now) {
+  return implementation_->handle_capacity_offer(now);
+}
+
+void Placement::sample_demand(BrainTime now, std::uint64_t queued_task_count) {
+  implementation_->sample_demand(now, queued_task_count);
+}
+
+std::vector<proto::ZoneStatus> Placement::get_zone_statuses() const {
+  return implementation_->get_zone_statuses();
+}
+
 void Placement::set_robot_brains(BrainTime now, RobotId robot_id, const RobotBrains& brains) {
   implementation_->set_robot_brains(now, robot_id, brains);
 }
@@ -427,10 +437,25 @@ BrainView* Placement::find_owner(BrainTime now, RobotId robot_id) {
   return implementation_->find_owner(now, robot_id);
 }
 
-const BrainDirectory& Placement::get_directory() const { return implementation_->get_directory(); }
+const BrainDirectory& Placement::get_directory() const {
+  return implementation_->get_pool().get_directory();
+}
 
 std::vector<BrainLoad> Placement::get_brain_loads(BrainTime now) const {
-  return implementation_->get_brain_loads(now);
+  std::vector<BrainLoad> loads;
+  for (const BrainView& brain : implementation_->get_pool().get_brains()) {
+    // A brain that is outside the subset stops reporting when it leaves, or is no longer needed.
+    if (!brain.is_in_subset && PoolView::is_lost(now, brain)) {
+      continue;
+    }
+    if (brain.report && brain.is_allowed()) {
+      loads.push_back({*brain.report, PoolView::is_lost(now, brain)});
+    } else if (brain.weight > 0 && PoolView::is_lost(now, brain)) {
+      loads.push_back({.is_lost = true});
+      loads.back().report.set_brain_id(brain.id.value);
+    }
+  }
+  return loads;
 }
 
 }  // namespace fleetbrain

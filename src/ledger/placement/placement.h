@@ -7,6 +7,7 @@
 #include "config/brain_directory.h"
 #include "ledger/placement/pool_view.h"
 #include "proto/load.pb.h"
+#include "proto/site_status.pb.h"
 
 namespace fleetbrain {
 
@@ -54,8 +55,12 @@ class Placement {
   ~Placement();
 
   void update_config(BrainTime now, const std::shared_ptr<const ClusterConfig>& config);
-  // Returns a reply with placed_robot_count and placed_demand_hz.
+  // Returns a reply with placed_robot_count, placed_demand_hz and needs_brain.
   proto::LoadReportReply handle_load_report(BrainTime now, const proto::LoadReport& report);
+  // Returns a reply with needs_brain.
+  proto::LoadReportReply handle_capacity_offer(BrainTime now);
+  // Updates the desired brain counts. Call it about once a second.
+  void sample_demand(BrainTime now, std::uint64_t queued_task_count);
   // Mirrors the lease table. Call it for every robot at the start of a term, and after each change.
   void set_robot_brains(BrainTime now, RobotId robot_id, const RobotBrains& brains);
   // Call it on each boot, after clearing the robot's brains, and on each sync with no lease change
@@ -65,6 +70,7 @@ class Placement {
   // nullptr if the robot has no owner. Valid until the next call of another method.
   BrainView* find_owner(BrainTime now, RobotId robot_id);
   [[nodiscard]] const BrainDirectory& get_directory() const;
+  [[nodiscard]] std::vector<proto::ZoneStatus> get_zone_statuses() const;
   // The newest report of each brain. It is empty for a brain of the subset that is lost without
   // one.
   [[nodiscard]] std::vector<BrainLoad> get_brain_loads(BrainTime now) const;

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "ledger/placement/site_selector.h"
 #include "ledger/placement/site_subset.h"
 #include "protocol/sync_delays.h"
 
@@ -21,6 +22,10 @@ constexpr double kCapacityTolerance = 0.04;
 // Held robots have no demand. A site counts as if at least this fraction of its robots worked, so
 // that they are spread over the brains before their tasks arrive.
 constexpr double kMinWorkingFraction = 0.02;
+// Long enough for the brains that answer a shortage to get their first robots.
+constexpr Duration kShortageMemory = 5s;
+// As the task leveler's limit: above this fraction of the capacity at the minimum rate, tasks wait.
+constexpr double kMaxMinRateLoad = 0.9;
 
 double filter_capacity(const BrainView& brain, double median_worker_capacity_hz) {
   const double typical_hz = median_worker_capacity_hz * brain.worker_count;
@@ -34,43 +39,90 @@ double filter_capacity(const BrainView& brain, double median_worker_capacity_hz)
 
 }  // namespace
 
-void PoolView::update_config(BrainTime now, const ClusterConfig& config, SiteId site_id) {
+void PoolView::update_config(BrainTime now, std::shared_ptr<const ClusterConfig> new_config,
+                             SiteId site_id) {
+  directory_.update_config(std::move(new_config));
+  const ClusterConfig& config = directory_.get_config();
   rate_hz_ = config.control.rate_hz;
   min_robot_demand_hz_ =
       config.policy.idle_mode == IdleMode::kHold ? kMinWorkingFraction * rate_hz_ : 0;
-  for (BrainView& brain : brains_) {
-    brain.is_configured = false;
-    brain.weight = 0;
-  }
   const SiteConfig* site = config.find_site(site_id);
-  for (const BrainConfig& configured : config.brains) {
-    BrainView& brain = get_brain(now, configured.id);
-    brain.is_configured = true;
-    brain.is_replica = site != nullptr && std::ranges::count(site->replicas, brain.id) > 0;
-    brain.rack = configured.rack;
-    brain.worker_count = configured.worker_count;
+  site_ = site != nullptr ? *site : SiteConfig{};
+  zones_.update_config(now, config, site_);
+  for (const BrainConfig& listed : config.brains) {
+    if (config.is_zone_allowed(site_, listed.zone)) {
+      get_brain(now, listed.id);
+    }
   }
-  subset_.clear();
+  for (const auto& [brain_id, index] : indices_) {
+    brains_[index].is_in_subset = false;
+    brains_[index].weight = 0;
+    describe_brain(now, brains_[index]);
+  }
   for (const SubsetMember& member : compute_site_subset(config, site_id)) {
     BrainView& brain = get_brain(now, member.brain_id);
+    brain.is_in_subset = true;
     brain.weight = member.weight;
-    subset_.push_back(brain.index);
   }
   next_refresh_time_ = BrainTime::min();
   refresh_loads(now);
 }
 
+void PoolView::describe_brain(BrainTime now, BrainView& brain) {
+  const BrainConfig* entry = directory_.find_brain(brain.id);
+  if (entry == nullptr || !directory_.get_config().is_zone_allowed(site_, entry->zone)) {
+    brain.zone_index = ZoneTable::kExcludedIndex;
+    return;
+  }
+  brain.zone_index = zones_.add_zone(now, entry->zone);
+  brain.is_joined = directory_.is_joined(brain.id);
+  brain.is_replica = std::ranges::count(site_.replicas, brain.id) > 0;
+  brain.rack = brain.is_home() ? entry->rack : ~static_cast<std::uint32_t>(brain.zone_index);
+  brain.worker_count = entry->worker_count;
+}
+
 BrainView& PoolView::get_brain(BrainTime now, BrainId brain_id) {
   const auto [entry, is_new] = indices_.try_emplace(brain_id, brains_.size());
   if (is_new) {
-    brains_.push_back({.id = brain_id, .index = entry->second, .report_time = now});
-    brains_.back().suspect_until = now;
+    if (free_indices_.empty()) {
+      brains_.emplace_back();
+    } else {
+      entry->second = free_indices_.back();
+      free_indices_.pop_back();
+    }
+    brains_[entry->second] = {
+        .id = brain_id, .index = entry->second, .report_time = now, .suspect_until = now};
   }
   return brains_[entry->second];
 }
 
+void PoolView::erase_departed_brains(BrainTime now) {
+  for (const BrainId brain_id : directory_.erase_expired_brains(now)) {
+    describe_brain(now, get_brain(now, brain_id));
+  }
+  std::erase_if(indices_, [&](const auto& entry) {
+    BrainView& brain = brains_[entry.second];
+    if (brain.is_allowed() || brain.has_leases() || !is_lost(now, brain)) {
+      return false;
+    }
+    brain = {.index = entry.second};
+    free_indices_.push_back(entry.second);
+    return true;
+  });
+}
+
 void PoolView::record_report(BrainTime now, const proto::LoadReport& report) {
+  const std::optional<BrainConfig> joined = parse_announcement(report);
+  if (joined && !directory_.record_announcement(now, *joined)) {
+    return;
+  }
   BrainView& brain = get_brain(now, BrainId{report.brain_id()});
+  if (!brain.report || is_lost(now, brain)) {
+    brain.first_report_time = now;
+  }
+  if (joined) {
+    describe_brain(now, brain);
+  }
   // A retry can arrive after a newer report. A larger step back means that the machine has
   // rebooted.
   if (brain.report && report.send_time_ns() < brain.report->send_time_ns() &&
@@ -84,7 +136,28 @@ void PoolView::record_report(BrainTime now, const proto::LoadReport& report) {
   }
   brain.report = report;
   brain.report_time = now;
+  // A joined brain that gets no reply is unreachable, or lacks the secret that signs the grants.
+  if (joined && now - brain.first_report_time > kLostTimeout &&
+      report.announcement().reply_age_ms() * 1ms > 2 * kLostTimeout) {
+    brain.report->set_can_serve(false);
+  }
   refresh_brain(now, brain);
+}
+
+void PoolView::count_placed_robot(BrainTime now, BrainId owner_id, int change) {
+  BrainView& owner = get_brain(now, owner_id);
+  owner.placed_count += change;
+  zones_[owner.zone_index].placed_count += change;
+}
+
+// Unless the brain has a reason to hand robots over, the path to it has failed.
+void PoolView::record_departure(BrainTime now, BrainId owner_id) {
+  BrainView& owner = get_brain(now, owner_id);
+  if (!owner.is_home() && get_health(now, owner) != BrainHealth::kUnusable && owner.report &&
+      owner.report->degradation() < proto::DEGRADATION_ACTIVE_RATE) {
+    owner.suspect_until = now + kSuspicionDuration;
+    zones_[owner.zone_index].move_limiter.record_failure(now);
+  }
 }
 
 bool PoolView::is_lost(BrainTime now, const BrainView& brain) {
@@ -96,7 +169,7 @@ bool PoolView::is_report_overdue(BrainTime now, const BrainView& brain) {
 }
 
 BrainHealth PoolView::get_health(BrainTime now, const BrainView& brain) {
-  if (!brain.is_configured || is_lost(now, brain) || (brain.report && !brain.report->can_serve())) {
+  if (!brain.is_allowed() || is_lost(now, brain) || (brain.report && !brain.report->can_serve())) {
     return BrainHealth::kUnusable;
   }
   return !brain.report || is_report_overdue(now, brain) || now < brain.suspect_until
@@ -150,20 +223,105 @@ void PoolView::refresh_loads(BrainTime now) {
     return;
   }
   next_refresh_time_ = now + kRefreshInterval;
+  erase_departed_brains(now);
   update_robot_demand(now);
   median_worker_capacity_hz_ = compute_median_worker_capacity(now);
   for (BrainView& brain : brains_) {
     refresh_brain(now, brain);
   }
+  refresh_subset(now);
+  refresh_zones(now);
+}
+
+void PoolView::refresh_subset(BrainTime now) {
+  subset_.clear();
+  double home_weight = 0;
+  double home_count = 0;
+  for (const auto& [brain_id, index] : indices_) {
+    const BrainView& brain = brains_[index];
+    if (brain.is_in_subset ||
+        (brain.is_allowed() && brain.report && !is_lost(now, brain) &&
+         (brain.is_joined || lacks_capacity(now) || brain.placed_count > 0))) {
+      subset_.push_back(index);
+    }
+    home_weight += brain.is_in_subset && brain.is_home() ? brain.weight : 0;
+    home_count += brain.is_in_subset && brain.is_home() ? 1 : 0;
+  }
+  for (BrainView& brain : brains_) {
+    brain.weight = brain.is_joined ? home_weight / std::max(home_count, 1.0) : brain.weight;
+  }
+}
+
+void PoolView::refresh_zones(BrainTime now) {
+  struct ZoneSums {
+    double healthy_demand_hz = 0;
+    double healthy_capacity_hz = 0;
+    Duration round_trip{};
+    int round_trip_count = 0;
+  };
+  std::map<std::size_t, ZoneSums> sums;
+  zones_.reset_totals(now);
+  int placed_count = 0;
+  for (const BrainView& brain : brains_) {
+    ZoneView& zone = zones_[brain.zone_index];
+    zone.placed_count += brain.placed_count;
+    zone.last_brain_time = now;
+    zone.has_joined_brains |= brain.is_joined;
+    placed_count += brain.placed_count;
+  }
   double demand_hz = 0;
-  double capacity_hz = 0;
+  double min_demand_hz = 0;
   for (const std::size_t index : subset_) {
-    if (const BrainView& brain = brains_[index]; get_health(now, brain) == BrainHealth::kHealthy) {
-      demand_hz += brain.get_mean_load() * brain.capacity_hz;
-      capacity_hz += brain.capacity_hz;
+    const BrainView& brain = brains_[index];
+    const BrainHealth health = get_health(now, brain);
+    if (health == BrainHealth::kUnusable) {
+      continue;
+    }
+    const proto::LoadReport& report =
+        brain.report ? *brain.report : proto::LoadReport::default_instance();
+    const BrainTotals totals{1, brain.capacity_hz, report.other_site_demand_hz(),
+                             report.site_share() * brain.capacity_hz};
+    ZoneView& zone = zones_[brain.zone_index];
+    zone.totals += totals;
+    zone.joined_totals += brain.is_joined ? totals : BrainTotals{};
+    zone.demand_hz += report.demand_hz();
+    demand_hz += report.demand_hz();
+    min_demand_hz +=
+        report.demand_hz() -
+        std::min<double>(report.active_robot_count() * (rate_hz_ - report.min_rate_hz()),
+                         report.demand_hz() * (1 - report.min_rate_hz() / rate_hz_));
+    ZoneSums& zone_sums = sums[brain.zone_index];
+    zone_sums.round_trip += report.round_trip_us() * 1us;
+    zone_sums.round_trip_count += report.round_trip_us() > 0 ? 1 : 0;
+    if (health == BrainHealth::kHealthy) {
+      zone_sums.healthy_demand_hz += brain.get_mean_load() * brain.capacity_hz;
+      zone_sums.healthy_capacity_hz += brain.capacity_hz;
     }
   }
-  subset_load_ = capacity_hz > 0 ? demand_hz / capacity_hz : 0;
+  ZoneSums total;
+  zone_loads_.assign(sums.empty() ? 0 : sums.rbegin()->first + 1, 0);
+  for (const auto& [zone_index, zone_sums] : sums) {
+    if (zone_sums.round_trip_count > 0) {
+      zones_[zone_index].round_trip = zone_sums.round_trip / zone_sums.round_trip_count;
+    }
+    if (zone_sums.healthy_capacity_hz > 0) {
+      zone_loads_[zone_index] = zone_sums.healthy_demand_hz / zone_sums.healthy_capacity_hz;
+    }
+    total.healthy_demand_hz += zone_sums.healthy_demand_hz;
+    total.healthy_capacity_hz += zone_sums.healthy_capacity_hz;
+  }
+  subset_load_ =
+      total.healthy_capacity_hz > 0 ? total.healthy_demand_hz / total.healthy_capacity_hz : 0;
+  zones_.sort_zones();
+  const double shedding_load =
+      min_demand_hz > 0 ? std::max(kMaxMinRateLoad * demand_hz / min_demand_hz, 1.0) : 1;
+  if (allot_demand(zones_.get_ordered_zones(), placed_count * robot_demand_hz_, shedding_load)) {
+    shortage_end_time_ = now + kShortageMemory;
+  }
+}
+
+double PoolView::get_zone_load(std::size_t zone_index) const {
+  return zone_index < zone_loads_.size() ? zone_loads_[zone_index] : 0;
 }
 
 }  // namespace fleetbrain

@@ -17,9 +17,15 @@ struct SubsetMember {
   double weight = 0;
 };
 
-// Returns the brains that a site uses, sorted by id. Every process derives the same subsets from
-// the configuration, and each brain's weights have the same sum over all sites, so leaders that
-// cannot hear each other still load the pool evenly. See journal/decisions/placement/placement.md.
+// Sizes the site's part of a zone that several sites use.
+inline double get_site_weight(const SiteConfig& site) {
+  return std::max(site.expected_robot_count, 1U);
+}
+
+// Returns the listed brains that a site uses, sorted by id. Every process derives the same subsets
+// from the configuration, and the weights of each brain of a zone have the same sum over all sites,
+// so leaders that cannot hear each other still load the pool evenly. See
+// journal/decisions/placement/placement.md.
 std::vector<SubsetMember> compute_site_subset(const ClusterConfig& config, SiteId site_id);
 
 }  // namespace fleetbrain

@@ -213,6 +213,11 @@ void TaskLeveler::record_claim(BrainTime now, BrainView& owner, RobotId robot_id
 void TaskLeveler::expire_wake_ups(BrainTime now) {
   if (now >= next_cleanup_time_) {
     next_cleanup_time_ = now + kSyncInterval;
+    std::erase_if(reservations_, [&](const auto& entry) {
+      return std::ranges::all_of(entry.second, [&](const Reservation& reservation) {
+        return reservation.expiry_time <= now;
+      });
+    });
     std::erase_if(served_candidate_times_,
                   [&](const auto& entry) { return now - entry.second >= kSyncInterval; });
   }

@@ -51,6 +51,30 @@ TEST(SeedBrainsTest, AreDistinctAndSpreadOverTheRacks) {
   }
 }
 
+TEST(SeedBrainsTest, IncludeAReplicaOfEveryMajority) {
+  ClusterConfig config = make_config(60, [](auto id) { return id % 5; });
+  config.sites[0].replicas = {BrainId{0}, BrainId{1}, BrainId{2}, BrainId{3}, BrainId{4}};
+  for (std::uint32_t robot = 0; robot < kRobotCount; ++robot) {
+    const std::vector<Endpoint> seeds = choose_seed_endpoints(config, SiteId{0}, RobotId{robot});
+    ASSERT_EQ(std::set(seeds.begin(), seeds.end()).size(), 8);
+    ASSERT_GE(std::ranges::count_if(seeds, [](const Endpoint& seed) { return seed.port < 5; }), 3);
+  }
+}
+
+TEST(SeedBrainsTest, AreInTheHomeZone) {
+  ClusterConfig config = make_config(20, [](auto id) { return id % 5; });
+  for (BrainConfig& brain : config.brains) {
+    brain.zone = brain.id.value < 4 ? "edge" : "region";
+  }
+  config.sites[0].home_zone = "edge";
+  config.sites[0].replicas = {BrainId{0}, BrainId{1}, BrainId{10}};
+  for (std::uint32_t robot = 0; robot < kRobotCount; ++robot) {
+    const std::vector<Endpoint> seeds = choose_seed_endpoints(config, SiteId{0}, RobotId{robot});
+    ASSERT_EQ(seeds.size(), 4);
+    ASSERT_LT(std::ranges::max(seeds).port, 4);
+  }
+}
+
 TEST(SeedBrainsTest, SpreadsTheFirstSeedsOverTheSubset) {
   const ClusterConfig config = make_config(20, [](auto id) { return id % 5; });
   std::map<Endpoint, std::uint32_t> robot_counts;

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <cstddef>
+#include <span>
+#include <string>
+
+#include "fleetbrain/time.h"
+
+namespace fleetbrain {
+
+// A zone is filled to this load before a farther one is used, and an autoscaler aims for it.
+inline constexpr double kZoneFillLoad = 0.85;
+
+// Sums over brains that report to a site and can serve.
+struct BrainTotals {
+  int brain_count = 0;
+  double capacity_hz = 0;
+  double other_demand_hz = 0;  // Of other sites.
+  double share_hz = 0;         // The part of capacity_hz to which the site is entitled.
+
+  BrainTotals& operator+=(const BrainTotals& other);
+  // The site's demand that fits at `load`: what other sites leave, or its share if that is more.
+  [[nodiscard]] double compute_available_hz(double load) const;
+};
+
+// Limits the moves into a zone whose paths fail although its reports arrive. Each robot that leaves
+// the zone by itself divides the rate. Each move raises it, as in a slow start.
+class MoveLimiter {
+ public:
+  void record_failure(BrainTime now);
+  [[nodiscard]] bool allows_move(BrainTime now);
+  void record_move();
+
+ private:
+  static constexpr double kMaxRateHz = 4096;
+
+  void refill_tokens(BrainTime now);
+
+  double rate_hz_ = kMaxRateHz;
+  double token_count_ = kMaxRateHz;
+  BrainTime refill_time_;
+};
+
+// What a site's leader knows about one zone.
+struct ZoneView {
+  std::string name;
+  bool is_home = false;
+  bool is_allowed = false;
+  bool has_joined_brains = false;  // Now, or earlier in this term.
+  BrainTime last_brain_time;       // When the zone last had a brain in the directory.
+  BrainTotals totals;
+  BrainTotals joined_totals;  // The part of `totals` that is on joined brains.
+  double demand_hz = 0;       // Of all sites, as reported.
+  Duration round_trip{};      // The mean over the brains; 0 until measured.
+  int placed_count = 0;       // This site's robots whose owner is in the zone.
+  double allotted_hz = 0;     // The part of this site's demand that the zone should carry.
+  MoveLimiter move_limiter;
+
+  // The zone's load once it carries allotted_hz.
+  [[nodiscard]] double get_allotted_load() const {
+    return totals.capacity_hz > 0 ? (allotted_hz + totals.other_demand_hz) / totals.capacity_hz : 0;
+  }
+};
+
+// Sets allotted_hz. `zones` is ordered from near to far, and each is filled to kZoneFillLoad in
+// turn. Above that, all fill equally, but a zone that other sites may use is overloaded only once
+// the home zone would shed, at `shedding_load`. Returns whether the demand exceeds kZoneFillLoad.
+bool allot_demand(std::span<ZoneView* const> zones, double demand_hz, double shedding_load);
+
+}  // namespace fleetbrain
