@@ -66,11 +66,12 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seeds", help="comma-separated seeds (default: each file's own)")
     parser.add_argument("--keys", default=DEFAULT_KEYS, help="comma-separated report keys")
     parser.add_argument("--scale", type=float, default=1, help="factor on every site's robots")
-    parser.add_argument("--jobs", type=int, default=1,
-                        help="threads, shared by simultaneous runs; for --virtual only")
+    parser.add_argument("--jobs", type=int,
+                        help="threads, shared by simultaneous runs; for --virtual only (default: "
+                             "one run at a time, on all cores)")
     parser.add_argument("--fleetsim", type=Path, default=DEFAULT_FLEETSIM)
     arguments = parser.parse_args()
-    if arguments.jobs > 1 and not arguments.virtual:
+    if (arguments.jobs or 1) > 1 and not arguments.virtual:
         parser.error("--jobs above 1 needs --virtual: real-time runs would disturb each other")
     return arguments
 
@@ -81,7 +82,7 @@ def main() -> int:
     runs = [(path, seed) for path in arguments.scenarios
             for seed in (arguments.seeds or read_seed(path)).split(",")]
     options = ["--virtual"] * arguments.virtual
-    if arguments.jobs > 1:
+    if arguments.jobs and arguments.virtual:
         options += ["--threads", str(max(1, round(arguments.jobs / len(runs))))]
 
     def execute_run(run: tuple[Path, str]) -> dict[str, Any]:
@@ -91,7 +92,7 @@ def main() -> int:
     print("| scenario | seed | " + " | ".join(keys) + " |\n" + "|---" * (len(keys) + 2) + "|")
     worst_status = 0
     failures = []
-    with ThreadPoolExecutor(arguments.jobs) as executor:
+    with ThreadPoolExecutor(arguments.jobs or 1) as executor:
         for (path, seed), report in zip(runs, executor.map(execute_run, runs)):
             cells = [path.stem, seed, *(format_value(report.get(key)) for key in keys)]
             print("| " + " | ".join(cells) + " |", flush=True)

@@ -73,10 +73,14 @@ function(fleetbrain_batch_test_sources target)
       COMMAND sed -e "1i #line 1 \"${relative_path}\""
                   -e "s|^namespace {$|namespace ${identifier} { namespace {|"
                   -e "s|^}  // namespace$|}}|" ${path} > ${copy})
-    list(APPEND sources ${copy})
+    list(APPEND copies ${copy})
     get_filename_component(directory ${path} DIRECTORY)
     target_include_directories(${target} PRIVATE ${directory})
   endforeach()
+  # Without a target of their own, the copies would wait for the libraries that `target` links.
+  add_custom_target(${target}_copies DEPENDS ${copies})
+  add_dependencies(${target} ${target}_copies)
+  list(APPEND sources ${copies})
   set_target_properties(${target} PROPERTIES SOURCES "${sources}" UNITY_BUILD ON
                         UNITY_BUILD_BATCH_SIZE 12)
 endfunction()

@@ -100,10 +100,9 @@ class FailureChecker:
             self.used_entries.update(entries)
             if not entries:
                 unlisted_findings.add(finding)
-        if not unlisted_findings:
-            return
-        if self._max_failure_rate and unlisted_findings <= set(LIVENESS_PROMISES):
-            self._counted_failure_count += 1
+        if unlisted_findings <= set(LIVENESS_PROMISES if self._max_failure_rate else ()):
+            self._counted_failure_count += bool(unlisted_findings)
+            print(f"known: {line}", flush=True)
         else:
             self._report_error(f"unexpected failure: {line}")
 
@@ -125,7 +124,8 @@ class FailureChecker:
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--partial", action="store_true",
-                        help="the command runs a part of the stage, so print no notices")
+                        help="the command runs a part of the stage, so print notices only for the "
+                             "entries that its arguments name")
     parser.add_argument("list_path", type=Path)
     parser.add_argument("stage")
     parser.add_argument("command", nargs=argparse.REMAINDER)
@@ -142,9 +142,10 @@ def main() -> int:
             checker.check_line(line.rstrip())
     checker.check_end(line, process.returncode)
     for entry in checker.entries:
-        if entry not in checker.used_entries and not arguments.partial:
+        is_in_scope = not arguments.partial or entry.name_pattern in arguments.command
+        if is_in_scope and entry not in checker.used_entries:
             print(f"notice: {arguments.stage}: {entry.name_pattern}: {entry.allowance} did not "
-                  "occur; remove the entry if the failure is fixed")
+                  "occur; remove the entry if the full run agrees")
     return int(checker.error_count > 0)
 
 

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Checks the Spin models in spec/ exhaustively, and shows that each fails without each of its rules.
-# Usage: check_models.sh [--deep]
+# Usage: check_models.sh [--deep | --affected COMMIT]
 # --deep adds larger bounds, which take several minutes and 16 GiB of memory each.
+# --affected checks nothing if spec/ and this script are the same as in COMMIT.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -43,6 +44,12 @@ checks=(
 job_count=$(scripts/job_count.sh)
 case ${1:-} in
   "") ;;
+  --affected)
+    if git diff --quiet "${2:?--affected needs a commit}" -- spec scripts/check_models.sh; then
+      echo "The models are the same as in commit=$2."
+      exit 0
+    fi
+    ;;
   --deep)
     job_count=2
     checks+=(
@@ -53,7 +60,7 @@ case ${1:-} in
     )
     ;;
   *)
-    echo "error: unknown argument '$1'; expected --deep or none" >&2
+    echo "error: unknown argument '$1'; expected --deep, --affected or none" >&2
     exit 2
     ;;
 esac

@@ -7,7 +7,7 @@ cd "$(dirname "$0")/.."
 ((EUID == 0)) || { echo "error: the cases need root, for namespaces and mounts" >&2 && exit 1; }
 {
   scripts/install_packages.sh scripts/ci_packages.txt
-  scripts/test_upgrade.sh --build-only
+  scripts/build_release.sh 0.3.0 0.4.0
   scripts/build.sh all
 } >&2
 exec tests/cases/run_cases.py "$@"

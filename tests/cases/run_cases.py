@@ -42,10 +42,12 @@ def run_case(case_path: Path, options: argparse.Namespace) -> str:
     result = subprocess.run(
         ["timeout", "--kill-after=10", str(CASE_TIMEOUT_S), "unshare", "--net",
          "sh", "-c", 'ip link set lo up && exec "$@"', "sh", "/usr/bin/python3", case_path,
-         project_directory, SOURCE_DIRECTORY / "build/released/0.1.0"],
+         project_directory],
         env=environment, stdin=subprocess.DEVNULL, capture_output=True, text=True,
         errors="replace", check=False)
     (options.logs / f"{case_path.stem}.log").write_text(result.stderr + result.stdout)
+    if options.verbose:
+        print(result.stderr + result.stdout, end="", file=sys.stderr)
     last_line = (result.stdout.splitlines() or ["ERROR: no output"])[-1]
     print(f"{case_path.stem} ({time.monotonic() - start_time_s:.0f} s) {last_line}\n", end="",
           file=sys.stderr, flush=True)
@@ -57,12 +59,14 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cases", nargs="*")
     parser.add_argument("--control", action="store_true", help="leave each case's trigger out")
+    parser.add_argument("--list", action="store_true", help="only print the path of each case")
+    parser.add_argument("--verbose", action="store_true", help="print each case's output too")
     parser.add_argument("--jobs", type=int,
                         default=max(1, len(os.sched_getaffinity(0)) // CORES_PER_CASE))
     parser.add_argument("--logs", type=Path, default=SOURCE_DIRECTORY / "build/cases",
                         help="the directory for each case's output")
     parser.add_argument("--project", type=Path, default=SOURCE_DIRECTORY,
-                        help="the built source tree to test, such as build/released/0.3.0")
+                        help="the built source tree to test, such as build/released/0.4.0")
     return parser.parse_intermixed_args()
 
 
@@ -70,6 +74,9 @@ def main() -> int:
     options = parse_arguments()
     options.logs.mkdir(parents=True, exist_ok=True)
     case_paths = [path for name in options.cases for path in find_cases(name)] or CASE_PATHS
+    if options.list:
+        print(*(os.path.relpath(path) for path in case_paths), sep="\n")
+        return 0
     with ThreadPoolExecutor(options.jobs) as executor:
         verdicts = list(executor.map(lambda path: run_case(path, options), case_paths))
     failures = [f"{path.stem} failed: {verdict}"

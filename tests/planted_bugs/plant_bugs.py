@@ -17,7 +17,7 @@ REPOSITORY = Path(__file__).resolve().parents[2]
 sys.path.append(str(REPOSITORY / "scripts"))
 
 from source_copy import (BuildError, Edit, SourceCopy, SourceCopyPool,  # noqa: E402
-                         compute_edited_texts, get_job_count)
+                         compute_edited_texts, get_job_count, list_changed_paths)
 
 JOBS_PER_COPY = 4
 MAX_MESSAGE_LENGTH = 110
@@ -43,6 +43,15 @@ Failures = Generator[tuple[int, str], None, None]
 def load_bugs() -> list[Bug]:
     catalog = tomllib.loads(Path(__file__).with_name("bugs.toml").read_text())
     return [Bug(**fields) for fields in catalog["bugs"]]
+
+
+def select_affected_bugs(bugs: list[Bug], commit: str) -> list[Bug]:
+    changed_paths = list_changed_paths(commit)
+    old_catalog = subprocess.run(["git", "show", f"{commit}:tests/planted_bugs/bugs.toml"],
+                                 cwd=REPOSITORY, capture_output=True, text=True, check=False).stdout
+    old_bugs = [Bug(**fields) for fields in tomllib.loads(old_catalog).get("bugs", ())]
+    return [bug for bug in bugs if bug not in old_bugs or
+            changed_paths & compute_edited_texts(bug.edits, REPOSITORY).keys()]
 
 
 def get_target(detector: str) -> str:
@@ -114,6 +123,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("names", nargs="*", help="bugs to plant (default: all)")
     parser.add_argument("--check-edits", action="store_true",
                         help="only check that every edit still applies")
+    parser.add_argument("--affected", metavar="COMMIT",
+                        help="only the bugs whose entry or edited files differ from COMMIT")
     parser.add_argument("--seed-count", type=int, default=10000,
                         help="the most seeds that a simulation may use to catch a bug")
     parser.add_argument("--jobs", type=int, default=get_job_count())
@@ -129,6 +140,9 @@ def main() -> int:
         compute_edited_texts(bug.edits, REPOSITORY)
     if arguments.check_edits:
         print(f"The edits of {len(bugs)} bugs apply.")
+        return 0
+    if arguments.affected and not (bugs := select_affected_bugs(bugs, arguments.affected)):
+        print(f"No bug is affected by the changes since commit={arguments.affected}.")
         return 0
 
     targets = sorted({get_target(detector) for bug in bugs for detector in bug.detectors})

@@ -7,6 +7,4 @@ fleetbrain_add_executable(fleetsim
   fleetbrain::sim_virtual
   fleetbrain::options
   nlohmann_json::nlohmann_json)
-# A run starts the program that lies beside this one.
-add_dependencies(fleetsim fleetbrain)
 fleetbrain_use_mimalloc(fleetsim)
