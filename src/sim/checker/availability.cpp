@@ -1,6 +1,6 @@
 #include "sim/checker/availability.h"
 
-#include <map>
+#include <ranges>
 #include <set>
 
 #include "sim/checker/bad_input_model.h"
@@ -8,17 +8,15 @@
 namespace fleetbrain::sim {
 namespace {
 
-using BrainState = Availability::BrainState;
 using enum FaultKind;
 
-// A restarted replica counts as caught up once it has had a quorum for this long.
-constexpr Duration kCatchUpTime = 2s;
 // A sync then takes about a second, and a boot needs several in a row.
 constexpr double kStalledDiskFactor = 1000;
-
-bool stops_brain(const Fault& fault) {
-  return fault.kind == kBrainKill || fault.kind == kBrainDrain || is_ledger_procedure(fault);
-}
+// The time that a site may take, besides the start delay, to get further brains.
+constexpr Duration kScalingAllowance = 10s;
+// The UDP payload of a full fragment of a request.
+constexpr std::uint32_t kFragmentPacketBytes = 1232;
+constexpr Duration kShortageSampleInterval = 50ms;
 
 void apply_fault(const AppliedFault& applied, Duration time, BrainState& brain) {
   const Fault& fault = *applied.fault;
@@ -39,11 +37,21 @@ void apply_fault(const AppliedFault& applied, Duration time, BrainState& brain) 
 }
 
 std::vector<BrainState> get_brain_states(const RunContext& context, Duration time) {
-  std::vector<BrainState> brains(context.scenario->brains.count);
+  std::vector<BrainState> brains;
+  for (const BrainRecord& record : context.brains) {
+    brains.push_back({.is_stopped = time < record.ready_time || time >= record.removal_time});
+  }
   for (const AppliedFault& applied : context.faults) {
-    if (applied.interval.contains_time(time)) {
-      for (const std::uint32_t brain : applied.brains) {
-        apply_fault(applied, time, brains[brain]);
+    if (!applied.interval.contains_time(time)) {
+      continue;
+    }
+    for (const std::uint32_t brain : applied.brains) {
+      apply_fault(applied, time, brains[brain]);
+    }
+    for (std::uint32_t brain = 0; applied.fault->kind == kWanOutage && brain < brains.size();
+         ++brain) {
+      if (context.get_zone(brain) == applied.fault->zone) {
+        brains[brain].partitions.push_back(&applied);
       }
     }
   }
@@ -52,18 +60,19 @@ std::vector<BrainState> get_brain_states(const RunContext& context, Duration tim
 
 // A chunk starts at most half a horizon after its observation, and a request waits for the next
 // worker to finish. A slowed brain can use only the batch sizes that fit.
-double get_timely_capacity_hz(const Scenario& scenario, double slow_factor) {
+double get_timely_capacity_hz(const Scenario& scenario, std::uint32_t zone, double slow_factor) {
   if (slow_factor <= 1) {
-    return get_brain_capacity_hz(scenario) / slow_factor;
+    return get_brain_capacity_hz(scenario, zone) / slow_factor;
   }
+  const std::uint32_t worker_count = get_worker_count(scenario, zone);
   const SimulatedPolicyConfig& delay = scenario.policy.delay;
   double capacity_hz = 0;
   for (std::uint32_t size = scenario.policy.max_batch; size > 0; --size) {
     const Duration batch_time = scale_duration(delay.get_mean_batch_time(size), slow_factor);
-    const Duration wait_time = size > 1 ? batch_time / scenario.brains.worker_count : Duration{};
+    const Duration wait_time = size > 1 ? batch_time / worker_count : Duration{};
     if (wait_time + batch_time <= scenario.control.horizon / 2) {
-      capacity_hz = std::max(capacity_hz, scenario.brains.worker_count * size /
-                                              to_seconds(std::max<Duration>(batch_time, 1us)));
+      capacity_hz = std::max(capacity_hz,
+                             worker_count * size / to_seconds(std::max<Duration>(batch_time, 1us)));
     }
   }
   return capacity_hz;
@@ -81,146 +90,6 @@ Interval get_outage_interval(const RunContext& context, const WorkerFailureEvent
   return interval;
 }
 
-// Follows one ledger through time. It commits with a connected majority of members that have not
-// restarted since they last caught up, or with all members if a majority of them kept its disk.
-class QuorumModel {
- public:
-  QuorumModel(const RunContext& context, std::uint32_t site) : context_(context), site_(site) {}
-
-  // Requires consecutive intervals. Returns whether robots can reach a quorum.
-  bool advance_through(const Interval& interval, std::vector<BrainState> brains) {
-    stop_outdated_replicas(interval.start, brains);
-    update_members(interval.start, brains);
-    update_majority(interval.start);
-    const std::vector<const AppliedFault*>* quorum_partitions = nullptr;
-    for (const auto& [brain, member] : members_) {
-      if (is_quorum(brains[brain].partitions, brains)) {
-        quorum_partitions = &brains[brain].partitions;
-      }
-    }
-    for (auto& [brain, member] : members_) {
-      const bool is_in_quorum =
-          quorum_partitions != nullptr && is_connected(brains[brain], *quorum_partitions);
-      member.time_in_quorum =
-          is_in_quorum ? member.time_in_quorum + std::min(interval.get_length(), kCatchUpTime) : 0s;
-      if (member.time_in_quorum >= kCatchUpTime) {
-        member = {};
-      }
-    }
-    return members_.empty() ||
-           (quorum_partitions != nullptr && std::ranges::any_of(brains, [&](const auto& brain) {
-              return brain.is_reachable() && brain.partitions == *quorum_partitions;
-            }));
-  }
-
- private:
-  struct Member {
-    bool is_recovering = false;
-    bool has_lost_disk = false;
-    Duration time_in_quorum{};
-  };
-
-  static bool is_connected(const BrainState& brain,
-                           const std::vector<const AppliedFault*>& partitions) {
-    return brain.is_running() && !brain.is_replica_stalled && brain.partitions == partitions;
-  }
-
-  // Only a brain that the scenario declares outdated has this excuse, and only until it restarts.
-  void stop_outdated_replicas(Duration time, std::vector<BrainState>& brains) const {
-    const std::size_t outdated_count =
-        std::min<std::size_t>(context_.scenario->virtual_time.outdated_brain_count, brains.size());
-    for (const ReplicaOutdatedEvent& event : context_.outdated_replicas) {
-      const auto ends_excuse = [&](const AppliedFault& applied) {
-        return applied.includes_brain(event.brain) && applied.interval.start <= time &&
-               (applied.fault->is_upgrade ||
-                (stops_brain(*applied.fault) && applied.interval.start > event.time));
-      };
-      if (event.site == site_ && event.time <= time && event.brain < outdated_count &&
-          std::ranges::none_of(context_.faults, ends_excuse)) {
-        brains[event.brain].is_replica_failed = brains[event.brain].is_replica_stalled = true;
-      }
-    }
-  }
-
-  // nullptr if the history names no members.
-  [[nodiscard]] const std::vector<std::uint32_t>* find_members(Duration time) const {
-    const std::vector<std::uint32_t>* member_brains = nullptr;
-    for (const ReplicasEvent& event : context_.replicas) {
-      if (event.site == site_ && (event.time <= time || member_brains == nullptr)) {
-        member_brains = &event.brains;
-      }
-    }
-    return member_brains;
-  }
-
-  // Before a change that starts at `time`. The previous change can end at the same instant.
-  [[nodiscard]] std::size_t count_previous_members(Duration time) const {
-    std::size_t count = find_members(time - 1ns)->size();
-    for (const ReplicasEvent& event : context_.replicas) {
-      if (event.site == site_ && event.time == time) {
-        count = std::min(count, event.brains.size());
-      }
-    }
-    return count;
-  }
-
-  // During a membership change, members_ holds the old and the new members, and the voters are any
-  // of them that number at least as many as the smaller of the two sets.
-  void update_majority(Duration time) {
-    std::size_t voter_count = members_.size();
-    for (const AppliedFault& applied : context_.faults) {
-      const Fault& fault = *applied.fault;
-      if (fault.kind == kMemberChange && fault.site == site_ &&
-          applied.interval.contains_time(time) && !members_.empty()) {
-        voter_count =
-            std::min<std::size_t>(fault.count, count_previous_members(applied.interval.start));
-      }
-    }
-    majority_ = members_.size() - voter_count + voter_count / 2 + 1;
-  }
-
-  void update_members(Duration time, const std::vector<BrainState>& brains) {
-    const std::vector<std::uint32_t>* member_brains = find_members(time);
-    if (member_brains == nullptr) {
-      return;
-    }
-    std::map<std::uint32_t, Member> members;
-    for (const std::uint32_t brain : *member_brains) {
-      if (brain < brains.size()) {
-        Member& member = members[brain] = members_[brain];
-        member.is_recovering |= brains[brain].is_stopped || brains[brain].is_replica_failed;
-        member.has_lost_disk |= std::ranges::any_of(context_.faults, [&](const auto& applied) {
-          const DiskState disk = applied.fault->disk;
-          return (disk == DiskState::kEmpty || disk == DiskState::kCorrupt) &&
-                 applied.interval.contains_time(time) && applied.includes_brain(brain);
-        });
-      }
-    }
-    members_ = std::move(members);
-  }
-
-  [[nodiscard]] bool is_quorum(const std::vector<const AppliedFault*>& partitions,
-                               const std::vector<BrainState>& brains) const {
-    std::size_t connected_count = 0;
-    std::size_t current_count = 0;
-    std::size_t disk_count = 0;
-    for (const auto& [brain, member] : members_) {
-      if (is_connected(brains[brain], partitions)) {
-        ++connected_count;
-        current_count += member.is_recovering ? 0 : 1;
-        disk_count += member.has_lost_disk ? 0 : 1;
-      }
-    }
-    return current_count >= majority_ ||
-           (connected_count == members_.size() && disk_count >= majority_);
-  }
-
-  const RunContext& context_;
-  std::uint32_t site_;
-  std::map<std::uint32_t, Member> members_;
-  std::size_t majority_ = 0;
-};
-
 std::set<Duration> list_change_times(const RunContext& context) {
   std::set<Duration> times{-kEndOfTime, kEndOfTime};
   for (const AppliedFault& applied : context.faults) {
@@ -228,6 +97,9 @@ std::set<Duration> list_change_times(const RunContext& context) {
     if (applied.fault->kind == kBrainZombie) {
       times.insert(applied.interval.start + kZombiePause);
     }
+  }
+  for (const BrainRecord& brain : context.brains) {
+    times.insert({brain.start_time, brain.ready_time, brain.removal_time});
   }
   for (const ReplicaOutdatedEvent& event : context.outdated_replicas) {
     times.insert(event.time);
@@ -242,16 +114,33 @@ std::vector<Duration> list_recovery_times(const RunContext& context) {
   std::set<Duration> times;
   for (const AppliedFault& applied : context.faults) {
     const FaultKind kind = applied.fault->kind;
-    if (kind == kBrainKill || kind == kBrainDrain) {
-      times.insert(applied.interval.start);
+    if (stops_processes(*applied.fault)) {
+      times.insert({applied.interval.start, applied.interval.start + applied.fault->notice});
     } else if (kind == kBrainZombie) {
       times.insert(applied.interval.start + kZombiePause);
     }
-    if (!applied.brains.empty() && kind != kClockJump) {
+    if ((!applied.brains.empty() && kind != kClockJump) || is_wan_fault(*applied.fault)) {
       times.insert(applied.interval.end);
     }
   }
+  for (const BrainRecord& brain : context.brains) {
+    if (brain.removal_time != kEndOfTime) {
+      times.insert(brain.removal_time);
+    }
+  }
   return {times.begin(), times.end()};
+}
+
+// In the order of their starts.
+std::vector<const Fault*> list_active_faults(const RunContext& context, Duration time) {
+  std::multimap<Duration, const Fault*> faults_by_start;
+  for (const AppliedFault& applied : context.faults) {
+    if (applied.interval.contains_time(time)) {
+      faults_by_start.emplace(applied.interval.start, applied.fault);
+    }
+  }
+  const auto faults = std::views::values(faults_by_start);
+  return {faults.begin(), faults.end()};
 }
 
 }  // namespace
@@ -259,7 +148,7 @@ std::vector<Duration> list_recovery_times(const RunContext& context) {
 Availability::Availability(const RunContext& context)
     : context_(context), minimum_demand_(context), recovery_times_(list_recovery_times(context)) {
   for (const WorkerFailureEvent& failure : context.worker_failures) {
-    if (failure.brain < context.scenario->brains.count) {
+    if (failure.brain < context.brains.size()) {
       worker_outages_.emplace_back(get_outage_interval(context, failure), failure.brain);
     }
   }
@@ -267,22 +156,130 @@ Availability::Availability(const RunContext& context)
   for (std::uint32_t site = 0; site < context.scenario->sites.size(); ++site) {
     ledgers.emplace_back(context, site);
   }
-  const double brain_capacity_hz = get_brain_capacity_hz(*context.scenario);
   const std::set<Duration> times = list_change_times(context);
   for (auto end = std::next(times.begin()); end != times.end(); ++end) {
-    Segment& segment = segments_.emplace_back(Segment{.interval = {*std::prev(end), *end}});
-    const std::vector<BrainState> brains = get_brain_states(context, segment.interval.start);
-    for (const BrainState& brain : brains) {
-      segment.capacity_hz += brain.is_running() ? brain_capacity_hz / brain.slow_factor : 0;
-      const double capacity_hz =
-          brain.is_reachable() ? get_timely_capacity_hz(*context.scenario, brain.slow_factor) : 0;
-      segment.reachable_capacity_hz += capacity_hz;
-      segment.has_reachable_brain |= brain.is_reachable();
-      segment.worker_capacities_hz.push_back(capacity_hz / context.scenario->brains.worker_count);
-      segment.usable_brains.push_back(brain.is_reachable() && brain.slow_factor <= 1);
-    }
+    const std::vector<BrainState> brains = get_brain_states(context, *std::prev(end));
+    Segment& segment = segments_.emplace_back(make_segment({*std::prev(end), *end}, brains));
     for (QuorumModel& ledger : ledgers) {
       segment.site_quorums.push_back(ledger.advance_through(segment.interval, brains));
+    }
+  }
+  overdue_shortages_.resize(segments_.front().zones.size());
+  for (std::uint32_t zone = 0; zone < overdue_shortages_.size(); ++zone) {
+    (is_common_zone(*context.scenario, zone) ? common_zones_ : home_zones_).push_back(zone);
+  }
+  if (has_autoscaler(*context.scenario)) {
+    for (const std::uint32_t zone : home_zones_) {
+      find_overdue_shortages(zone);
+    }
+  }
+}
+
+Availability::Segment Availability::make_segment(const Interval& interval,
+                                                 const std::vector<BrainState>& brains) const {
+  const Scenario& scenario = *context_.scenario;
+  const std::vector<ZoneSettings> zones = list_zones(scenario);
+  Segment segment{.interval = interval, .zones = std::vector<ZoneState>(zones.size())};
+  std::vector<std::uint32_t> brain_counts(zones.size());
+  for (std::uint32_t index = 0; index < brains.size(); ++index) {
+    const BrainState& brain = brains[index];
+    const BrainRecord& record = context_.brains[index];
+    ZoneState& zone = segment.zones[record.zone];
+    segment.capacity_hz +=
+        brain.is_running() ? get_brain_capacity_hz(scenario, record.zone) / brain.slow_factor : 0;
+    const double capacity_hz =
+        brain.is_reachable() ? get_timely_capacity_hz(scenario, record.zone, brain.slow_factor) : 0;
+    zone.reachable_capacity_hz += capacity_hz;
+    zone.has_reachable_brain |= brain.is_reachable();
+    segment.worker_capacities_hz.push_back(capacity_hz / get_worker_count(scenario, record.zone));
+    segment.usable_brains.push_back(brain.is_reachable() && brain.slow_factor <= 1);
+    brain_counts[record.zone] +=
+        Interval{record.start_time, record.removal_time}.contains_time(interval.start) ? 1 : 0;
+  }
+  const std::vector<const Fault*> faults = list_active_faults(context_, interval.start);
+  for (std::uint32_t zone = 0; zone < zones.size(); ++zone) {
+    segment.zones[zone].link = apply_wan_faults(scenario, zone, faults);
+    segment.zones[zone].can_start_brains =
+        brain_counts[zone] < zones[zone].max_brain_count &&
+        std::ranges::none_of(faults, [&](const Fault* fault) {
+          return fault->kind == kZoneStockout && fault->zone == zone;
+        });
+  }
+  return segment;
+}
+
+bool Availability::has_path(const Segment& segment, std::uint32_t home_zone,
+                            std::uint32_t zone) const {
+  const ControlSettings& control = context_.scenario->control;
+  const auto carries_requests = [&](const std::optional<WanSettings>& link) {
+    return link && link->loss < 1 &&
+           (link->max_packet_bytes == 0 ||
+            link->max_packet_bytes >=
+                std::min(control.get_min_observation_bytes(), kFragmentPacketBytes));
+  };
+  const std::optional<WanSettings>& first = segment.zones[home_zone].link;
+  const std::optional<WanSettings>& second = segment.zones[zone].link;
+  return zone == home_zone || (carries_requests(first) && carries_requests(second) &&
+                               2 * (first->delay + second->delay) < control.horizon / 2);
+}
+
+double Availability::get_zone_capacity_hz(const Segment& segment, std::uint32_t zone,
+                                          Duration time) const {
+  double capacity_hz = segment.zones[zone].reachable_capacity_hz;
+  for (const std::uint32_t brain : list_failed_workers(time)) {
+    capacity_hz -= context_.get_zone(brain) == zone ? segment.worker_capacities_hz[brain] : 0;
+  }
+  if (!context_.has_worker_failures()) {
+    capacity_hz -= get_max_failed_worker_count(context_, time) *
+                   std::ranges::max(segment.worker_capacities_hz);
+  }
+  return std::max(capacity_hz, 0.0);
+}
+
+// The demand that a home zone cannot carry goes to the common zones, as does that of all others.
+bool Availability::are_workers_short(std::uint32_t home_zone, Duration time) const {
+  const Segment& segment = find_segment(time);
+  const auto get_overflow_hz = [&](std::uint32_t zone) {
+    return std::max(0.0, minimum_demand_.get_required_capacity_hz(zone, time) -
+                             get_zone_capacity_hz(segment, zone, time));
+  };
+  const auto is_shared_with = [&](std::uint32_t other_home_zone) {
+    return std::ranges::any_of(common_zones_, [&](std::uint32_t zone) {
+      return segment.zones[zone].has_reachable_brain && has_path(segment, home_zone, zone) &&
+             has_path(segment, other_home_zone, zone);
+    });
+  };
+  const bool has_overflow = get_overflow_hz(home_zone) > 0;
+  if (!has_overflow && segment.zones[home_zone].has_reachable_brain) {
+    return false;
+  }
+  if (!is_shared_with(home_zone)) {
+    return true;
+  }
+  double spare_hz = 0;
+  for (const std::uint32_t zone : common_zones_) {
+    spare_hz += has_path(segment, home_zone, zone) ? get_zone_capacity_hz(segment, zone, time) : 0;
+  }
+  for (const std::uint32_t zone : home_zones_) {
+    spare_hz -= is_shared_with(zone) ? get_overflow_hz(zone) : 0;
+  }
+  return spare_hz < 0;
+}
+
+void Availability::find_overdue_shortages(std::uint32_t home_zone) {
+  std::map<std::uint32_t, Duration> start_times;  // By the zone that can end the shortage.
+  for (Duration time = context_.warmup_start; time < context_.get_end_time();
+       time += kShortageSampleInterval) {
+    const Segment& segment = find_segment(time);
+    const bool is_short = are_workers_short(home_zone, time);
+    for (const std::uint32_t zone : common_zones_) {
+      if (!is_short || !segment.zones[zone].can_start_brains ||
+          !has_path(segment, home_zone, zone)) {
+        start_times.erase(zone);
+      } else if (time >= start_times.try_emplace(zone, time).first->second +
+                             context_.scenario->zones[zone].start_delay + kScalingAllowance) {
+        overdue_shortages_[home_zone].add_interval({time, time + kShortageSampleInterval});
+      }
     }
   }
 }
@@ -297,26 +294,20 @@ double Availability::get_chunk_capacity(const Interval& interval) const {
 }
 
 bool Availability::is_capacity_short(const PowerOnEvent& robot, Duration time) const {
-  const Segment& segment = find_segment(time);
-  double capacity_hz = segment.reachable_capacity_hz;
-  for (const std::uint32_t brain : list_failed_workers(time)) {
-    capacity_hz -= segment.worker_capacities_hz[brain];
-  }
-  if (!context_.has_worker_failures()) {
-    capacity_hz -= get_max_failed_worker_count(context_, time) *
-                   std::ranges::max(segment.worker_capacities_hz);
-  }
-  return !segment.has_reachable_brain ||
-         std::max(capacity_hz, 0.0) < minimum_demand_.get_required_capacity_hz(time) ||
+  const std::uint32_t home_zone = context_.get_home_zone(robot.site);
+  return (are_workers_short(home_zone, time) &&
+          !overdue_shortages_[home_zone].contains_time(time)) ||
          minimum_demand_.is_airtime_short(robot, time);
 }
 
-bool Availability::is_brain_usable(std::uint32_t brain, Duration time) const {
-  const std::vector<bool>& usable_brains = find_segment(time).usable_brains;
+bool Availability::is_brain_usable(std::uint32_t site, std::uint32_t brain, Duration time) const {
+  const Segment& segment = find_segment(time);
   const bool may_have_failed_worker = context_.has_worker_failures()
                                           ? std::ranges::count(list_failed_workers(time), brain) > 0
                                           : get_max_failed_worker_count(context_, time) > 0;
-  return brain < usable_brains.size() && usable_brains[brain] && !may_have_failed_worker;
+  return brain < segment.usable_brains.size() && segment.usable_brains[brain] &&
+         !may_have_failed_worker &&
+         has_path(segment, context_.get_home_zone(site), context_.get_zone(brain));
 }
 
 std::vector<std::uint32_t> Availability::list_failed_workers(Duration time) const {

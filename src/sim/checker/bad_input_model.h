@@ -33,7 +33,8 @@ inline Duration get_worker_outage(const Scenario& scenario, const Fault& fault) 
 // Whether a fault of a brain can move a robot to another owner within `interval`.
 inline bool has_brain_fault(const RunContext& context, const Interval& interval) {
   return std::ranges::any_of(context.faults, [&](const AppliedFault& applied) {
-    return !applied.brains.empty() && applied.fault->kind != FaultKind::kClockJump &&
+    return (!applied.brains.empty() || is_wan_fault(*applied.fault)) &&
+           applied.fault->kind != FaultKind::kClockJump &&
            applied.fault->kind != FaultKind::kConfigChange &&
            applied.interval.start <= interval.end &&
            applied.interval.end + kRecoveryLimit > interval.start;

@@ -70,7 +70,8 @@ const RequestEvent* find_newest_boot(const RobotActivity& copy, const Interval& 
 bool has_usable_grant(const RobotHistory& robot, const Availability& availability, const Boot& boot,
                       Duration time) {
   return std::ranges::any_of(list_held_grants(robot, boot, time), [&](const GrantEvent& grant) {
-    return availability.is_brain_usable(grant.brain, time) && !is_shed(robot, grant.epoch, time);
+    return availability.is_brain_usable(robot.identity.site, grant.brain, time) &&
+           !is_shed(robot, grant.epoch, time);
   });
 }
 
@@ -81,7 +82,7 @@ void collect_failed_epochs(const RobotHistory& robot, const Availability& availa
     epochs.insert(0);
   }
   for (const GrantEvent& grant : grants) {
-    if (!availability.is_brain_usable(grant.brain, time)) {
+    if (!availability.is_brain_usable(robot.identity.site, grant.brain, time)) {
       epochs.insert(grant.epoch);
     }
   }

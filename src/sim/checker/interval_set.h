@@ -44,6 +44,14 @@ class IntervalSet {
   [[nodiscard]] bool contains_time(Duration time) const {
     return overlaps_with({time, time + 1ns});
   }
+  // The length of the part of `interval` that is in the set.
+  [[nodiscard]] Duration get_overlap(const Interval& interval) const {
+    Duration length{};
+    for (const Interval& member : intervals_) {
+      length += member.intersect_with(interval).get_length();
+    }
+    return length;
+  }
   // The end of the last interval that starts before `time`. Requires that there is one.
   [[nodiscard]] Duration get_end_before(Duration time) const {
     return std::ranges::lower_bound(intervals_, time, {}, &Interval::start)[-1].end;

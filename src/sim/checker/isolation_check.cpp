@@ -20,7 +20,8 @@ IntervalSet list_disturbed_times(const RobotHistory& robot, const AppliedFault& 
   const Scenario& scenario = *robot.context.scenario;
   for (const AppliedFault& applied : robot.context.faults) {
     const Fault& fault = *applied.fault;
-    if (&applied != &checked && !is_kind(fault, kClockJump, kTaskBurst, kRobotJoin)) {
+    if (&applied != &checked && !is_kind(fault, kClockJump, kTaskBurst, kRobotJoin, kBrainJoin,
+                                         kZoneStockout, kLoadChange)) {
       const Duration end = fault.kind == kBadInput && applied.includes_robot(robot.robot)
                                ? robot.get_quarantine_end(applied)
                                : applied.interval.end;

@@ -43,10 +43,12 @@ double get_exchange_airtime_us(const WifiSettings& wifi, std::uint32_t mcs,
 }  // namespace
 
 MinimumDemand::MinimumDemand(const RunContext& context)
-    : context_(context), min_idle_rate_hz_(get_min_idle_rate_hz(context)) {
+    : context_(context),
+      min_idle_rate_hz_(get_min_idle_rate_hz(context)),
+      home_zones_(list_zones(*context.scenario).size()) {
   const Scenario& scenario = *context.scenario;
   for (const auto& [index, robot] : context.activity.robots) {
-    append_changes(robot, fleet_);
+    append_changes(robot, home_zones_[context.get_home_zone(robot.identity.site)]);
     add_station(robot, scenario.wifi);
     for (const AppliedFault& applied : context.faults) {
       if (applied.fault->kind == FaultKind::kWifiDegrade &&
@@ -55,7 +57,7 @@ MinimumDemand::MinimumDemand(const RunContext& context)
       }
     }
   }
-  accumulate_changes(fleet_);
+  std::ranges::for_each(home_zones_, accumulate_changes);
   for (auto& [key, changes_by_mcs] : access_points_) {
     for (auto& [mcs, changes] : changes_by_mcs) {
       accumulate_changes(changes);
@@ -63,8 +65,8 @@ MinimumDemand::MinimumDemand(const RunContext& context)
   }
 }
 
-double MinimumDemand::get_required_capacity_hz(Duration time) const {
-  return get_required_rates(fleet_, time).model_hz;
+double MinimumDemand::get_required_capacity_hz(std::uint32_t home_zone, Duration time) const {
+  return get_required_rates(home_zones_[home_zone], time).model_hz;
 }
 
 bool MinimumDemand::is_airtime_short(const PowerOnEvent& robot, Duration time) const {

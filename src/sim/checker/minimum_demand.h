@@ -15,7 +15,8 @@ class MinimumDemand {
   // `context` must outlive the object.
   explicit MinimumDemand(const RunContext& context);
 
-  [[nodiscard]] double get_required_capacity_hz(Duration time) const;
+  // Of the sites with that home zone.
+  [[nodiscard]] double get_required_capacity_hz(std::uint32_t home_zone, Duration time) const;
   // Whether the access point of `robot` has too little airtime.
   [[nodiscard]] bool is_airtime_short(const PowerOnEvent& robot, Duration time) const;
 
@@ -40,7 +41,7 @@ class MinimumDemand {
 
   const RunContext& context_;
   double min_idle_rate_hz_;
-  CountSeries fleet_;
+  std::vector<CountSeries> home_zones_;
   // By site, access point and each of its settings that limits the airtime, and then by MCS.
   using CellKey = std::tuple<std::uint32_t, std::uint32_t, const WifiSettings*>;
   std::map<CellKey, std::map<std::uint32_t, CountSeries>> access_points_;

@@ -167,7 +167,7 @@ class RecoveryCheck {
           const RequestEvent& request = exchange.request;
           return interval.contains_time(request.time) && !exchange.chunk_arrival &&
                  !exchange.has_go_local &&
-                 availability_.is_brain_usable(request.brain, request.time);
+                 availability_.is_brain_usable(robot_.identity.site, request.brain, request.time);
         });
     // A brain that never answers must not extend the limit for ever.
     const double request_loss = std::min(2 * robot_.context.scenario->wifi.loss, 0.5);

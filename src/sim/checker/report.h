@@ -58,7 +58,7 @@ struct FaultSpan {
 
 struct Report {
   ReportMetrics metrics;
-  // The earliest ones, in time order; metrics.violation_count counts all.
+  // The earliest ones of each promise, in time order; metrics.violation_count counts all.
   std::vector<Violation> violations;
   // Reasons why the run was not the one that the scenario specifies.
   std::vector<std::string> errors;

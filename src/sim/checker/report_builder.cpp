@@ -1,5 +1,6 @@
 #include "sim/checker/report_builder.h"
 
+#include "sim/checker/site_metrics.h"
 #include "sim/scenario/scenario_file.h"
 
 namespace fleetbrain::sim {
@@ -34,7 +35,21 @@ double get_chunk_rate_hz(const Counters& sum, const Counters& excluded = {}) {
 }
 
 void set_activity_metrics(const Counters& sum, const Totals& totals, ActivityMetrics& metrics) {
-  const auto& [active, plan_age, observation_bytes] = totals.active;
+  const auto& [plan_age, observation_bytes] = totals.active;
+  Counters active;
+  double max_fallback_ppm = 0;
+  std::optional<double> min_rate_hz;
+  for (const auto& [site, counters] : totals.active_counters) {
+    active += counters;
+    max_fallback_ppm = std::max(max_fallback_ppm, get_ppm(counters.avoidable_ticks, counters));
+    if (const double rate_hz = get_chunk_rate_hz(counters);
+        counters.ticks > counters.outage_ticks) {
+      min_rate_hz = std::min(min_rate_hz.value_or(rate_hz), rate_hz);
+    }
+  }
+  metrics.worst_site_active_avoidable_fallback_ppm = max_fallback_ppm;
+  metrics.worst_site_active_chunk_rate_hz = min_rate_hz.value_or(0);
+  metrics.home_zone_fraction = get_ratio(active.home_chunks_run, active.chunks_run);
   metrics.active_fraction = get_ratio(active.ticks, sum.ticks);
   metrics.active_avoidable_fallback_ppm = get_ppm(active.avoidable_ticks, active);
   metrics.active_fallback_ppm =
@@ -128,8 +143,12 @@ void set_motion_metrics(const Totals& totals, ReportMetrics& metrics) {
 void set_brain_metrics(const RunContext& context, const Counters& sum, ReportMetrics& metrics) {
   const Scenario& scenario = *context.scenario;
   metrics.brain_count = scenario.brains.count;
-  metrics.load = get_ratio(static_cast<double>(metrics.robot_count) * scenario.control.rate_hz,
-                           get_brain_capacity_hz(scenario) * scenario.brains.count);
+  double capacity_hz = 0;
+  for (std::uint32_t zone = 0; zone < list_zones(scenario).size(); ++zone) {
+    capacity_hz += get_brain_capacity_hz(scenario, zone) * get_zone_brains(scenario, zone).count;
+  }
+  metrics.load =
+      get_ratio(static_cast<double>(metrics.robot_count) * scenario.control.rate_hz, capacity_hz);
   if (context.usage.empty()) {
     return;
   }
@@ -264,6 +283,7 @@ Report build_report(const RunContext& context, const Availability& availability,
   set_task_metrics(totals, metrics);
   set_motion_metrics(totals, metrics);
   set_brain_metrics(context, sum, metrics);
+  set_zone_metrics(context, totals, metrics);
   add_timeline(context, availability, totals, report);
   add_faults(context, totals, report);
   add_worst_robots(totals, report);

@@ -34,6 +34,9 @@ class RunEventCollector {
   void operator()(const ReplicaOutdatedEvent& event) {
     context_.outdated_replicas.push_back(event);
   }
+  void operator()(const BrainStartEvent& event) { brain_starts_[event.brain] = event; }
+  void operator()(const BrainTerminationEvent& event) { terminations_.push_back(event); }
+  void operator()(const BrainExitEvent& event) { exits_.push_back(event); }
   void operator()(const RealTimeEvent& /*event*/) { context_.is_real_time = true; }
   void operator()(const BrainUsageEvent& event) { context_.usage.push_back(event); }
   void operator()(const WorkerFailureEvent& event) { context_.worker_failures.push_back(event); }
@@ -55,6 +58,35 @@ class RunEventCollector {
     return {};
   }
 
+  Result<> resolve_brains() {
+    const Scenario& scenario = *context_.scenario;
+    std::vector<BrainRecord>& brains = context_.brains;
+    for (const BrainLocation& location : list_initial_brains(scenario)) {
+      brains.push_back({location.zone});
+    }
+    for (const auto& [brain, event] : brain_starts_) {
+      if (brain != brains.size() || event.zone >= scenario.zones.size()) {
+        return Error{
+            fmt::format("the history starts brain={} in zone={}, but has {} brains before "
+                        "it and {} zones",
+                        brain, event.zone, brains.size(), scenario.zones.size())};
+      }
+      brains.push_back(
+          {event.zone, event.time, event.time + scenario.zones[event.zone].start_delay});
+    }
+    for (const auto& [time, brain] : terminations_) {
+      if (brain < brains.size()) {
+        brains[brain].removal_time = time;
+      }
+    }
+    for (const auto& [time, brain] : exits_) {
+      if (brain < brains.size()) {
+        brains[brain].exit_times.push_back(time);
+      }
+    }
+    return {};
+  }
+
   void resolve_faults() {
     const Scenario& scenario = *context_.scenario;
     for (std::uint32_t index = 0; index < scenario.faults.size(); ++index) {
@@ -71,8 +103,14 @@ class RunEventCollector {
       context_.faults.push_back(
           {&fault,
            {*record.start, record.end.value_or(kEndOfTime)},
-           {record.brains.begin(), record.brains.lower_bound(scenario.brains.count)},
+           {record.brains.begin(),
+            record.brains.lower_bound(static_cast<std::uint32_t>(context_.brains.size()))},
            {record.robots.begin(), record.robots.end()}});
+      for (const std::uint32_t brain : context_.faults.back().brains) {
+        Duration& removal_time = context_.brains[brain].removal_time;
+        removal_time = removes_brains(fault) && !record.end ? std::min(removal_time, *record.start)
+                                                            : removal_time;
+      }
     }
   }
 
@@ -87,6 +125,9 @@ class RunEventCollector {
   RunContext& context_;
   std::map<Phase, Duration> phase_starts_;
   std::map<std::uint32_t, FaultRecord> faults_;
+  std::map<std::uint32_t, BrainStartEvent> brain_starts_;
+  std::vector<BrainTerminationEvent> terminations_;
+  std::vector<BrainExitEvent> exits_;
 };
 
 }  // namespace
@@ -99,6 +140,7 @@ Result<RunContext> load_run_context(const Scenario& scenario, const HistorySourc
   RETURN_IF_ERROR(hash);
   context.hash = *hash;
   RETURN_IF_ERROR(collector.resolve_phases());
+  RETURN_IF_ERROR(collector.resolve_brains());
   collector.resolve_faults();
   std::ranges::stable_sort(context.replicas, {}, &ReplicasEvent::time);
   std::ranges::sort(context.worker_failures, {}, [](const WorkerFailureEvent& failure) {

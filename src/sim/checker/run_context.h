@@ -8,7 +8,7 @@
 #include "sim/checker/fleet_activity.h"
 #include "sim/checker/interval_set.h"
 #include "sim/history/history.h"
-#include "sim/scenario/scenario.h"
+#include "sim/scenario/zones.h"
 
 namespace fleetbrain::sim {
 
@@ -32,12 +32,23 @@ struct AppliedFault {
   }
 };
 
+// An initial or a further brain.
+struct BrainRecord {
+  std::uint32_t zone = 0;
+  Duration start_time = -kEndOfTime;
+  Duration ready_time = -kEndOfTime;  // The end of its zone's start delay.
+  // Of the autoscaler's SIGTERM, or of the first fault that stops it for good.
+  Duration removal_time = kEndOfTime;
+  std::vector<Duration> exit_times{};
+};
+
 // The events of the whole run, which every other part of the checker reads.
 struct RunContext {
   const Scenario* scenario = nullptr;
   std::vector<RobotLocation> robots;
   Duration warmup_start{};
   Interval measured;
+  std::vector<BrainRecord> brains;
   std::vector<AppliedFault> faults;
   std::vector<ReplicasEvent> replicas;              // In time order.
   std::vector<WorkerFailureEvent> worker_failures;  // In time order.
@@ -50,6 +61,18 @@ struct RunContext {
   bool is_real_time = false;
   FleetActivity activity;
 
+  // 0 for a brain that the run did not start.
+  [[nodiscard]] std::uint32_t get_zone(std::uint32_t brain) const {
+    return brain < brains.size() ? brains[brain].zone : 0;
+  }
+  [[nodiscard]] std::uint32_t get_home_zone(std::uint32_t site) const {
+    return site < scenario->sites.size() ? scenario->sites[site].home_zone : 0;
+  }
+  // Whether `fault` is one of a WAN link between the site's robots and the brain.
+  [[nodiscard]] bool is_on_path(const Fault& fault, std::uint32_t site, std::uint32_t brain) const {
+    return is_wan_fault(fault) && get_zone(brain) != get_home_zone(site) &&
+           (fault.zone == get_zone(brain) || fault.zone == get_home_zone(site));
+  }
   // Whether the history's format records them.
   [[nodiscard]] bool has_worker_failures() const { return history_version >= 3; }
   [[nodiscard]] Duration get_end_time() const {

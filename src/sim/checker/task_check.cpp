@@ -124,6 +124,9 @@ class TaskCheck {
                  is_same_attempt(event, *place_)) {
         saved_ = &event;
         totals_.pick_save_time.add_sample(event.time - place_->time);
+        if (const Interval& measured = context_.measured; measured.contains_time(event.time)) {
+          ++totals_.saved_picks[{event.site, (event.time - measured.start) / kPickRateWindow}];
+        }
       }
     }
   }

@@ -9,7 +9,10 @@ constexpr Duration kPowerOnExcuse = 2s;
 class TickClassifier {
  public:
   TickClassifier(const RobotHistory& robot, Totals& totals)
-      : robot_(robot), activity_(robot.context.activity.robots.at(robot.robot)), totals_(totals) {
+      : robot_(robot),
+        activity_(robot.context.activity.robots.at(robot.robot)),
+        totals_(totals),
+        active_counters_(totals.active_counters[robot.identity.site]) {
     const ControlSettings& control = robot.context.scenario->control;
     // The excused intervals include their ends.
     const Duration grace = from_seconds(kGracePeriodCount / control.rate_hz);
@@ -44,8 +47,11 @@ class TickClassifier {
     ActiveTotals& active = totals_.active;
     const bool is_active = activity_.find_active_period(request.time) != nullptr;
     if (is_active && robot_.context.measured.contains_time(run.time)) {
-      ++active.counters.chunks_run;
-      active.counters.chunks_run_in_outage += robot_.outages.contains_time(run.time) ? 1 : 0;
+      ++active_counters_.chunks_run;
+      const RunContext& context = robot_.context;
+      active_counters_.home_chunks_run +=
+          context.get_zone(request.brain) == context.get_home_zone(robot_.identity.site) ? 1 : 0;
+      active_counters_.chunks_run_in_outage += robot_.outages.contains_time(run.time) ? 1 : 0;
     }
     if (robot_.context.measured.contains_time(request.time)) {
       totals_.observation_bytes.add_sample(request.observation_bytes);
@@ -88,7 +94,7 @@ class TickClassifier {
       const ActivePeriod* period = activity_.find_active_period(time);
       const auto count_tick = [&](Counter counter) {
         ++(counters.*counter);
-        totals_.active.counters.*counter += period != nullptr ? 1 : 0;
+        active_counters_.*counter += period != nullptr ? 1 : 0;
       };
       count_tick(&Counters::ticks);
       counters.late_ticks += time < late_end ? 1 : 0;
@@ -127,6 +133,7 @@ class TickClassifier {
   const RobotHistory& robot_;
   const RobotActivity& activity_;
   Totals& totals_;
+  Counters& active_counters_;
   IntervalSet link_excuses_;
   IntervalSet scene_excuses_;
   IntervalSet bad_input_times_;

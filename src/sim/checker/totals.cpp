@@ -3,7 +3,8 @@
 namespace fleetbrain::sim {
 namespace {
 
-constexpr std::size_t kMaxListedViolations = 1000;
+constexpr std::size_t kMaxListedViolations = 1000;  // Of each promise.
+constexpr std::size_t kPromiseCount = 8;
 constexpr Duration kBinResolution = 250ms;
 constexpr int kMaxBinCount = 400;
 
@@ -41,14 +42,19 @@ void Totals::add_violation(Violation violation) {
   ++fleet.violations;
   violation.time -= measured_.start;
   violations.push_back(std::move(violation));
-  if (violations.size() >= 2 * kMaxListedViolations) {
+  if (violations.size() >= 2 * kPromiseCount * kMaxListedViolations) {
     truncate_violations();
   }
 }
 
 void Totals::truncate_violations() {
   std::ranges::sort(violations);
-  violations.resize(std::min(violations.size(), kMaxListedViolations));
+  std::map<std::string, std::size_t> counts;
+  for (Violation& violation : std::exchange(violations, {})) {
+    if (++counts[violation.promise] <= kMaxListedViolations) {
+      violations.push_back(std::move(violation));
+    }
+  }
 }
 
 void Totals::merge_from(const Totals& other) {
@@ -73,6 +79,12 @@ void Totals::merge_from(const Totals& other) {
     motion[index] = {
         std::max(motion[index].position_jump_ratio, other.motion[index].position_jump_ratio),
         std::max(motion[index].acceleration_ratio, other.motion[index].acceleration_ratio)};
+  }
+  for (const auto& [site, counters] : other.active_counters) {
+    active_counters[site] += counters;
+  }
+  for (const auto& [key, count] : other.saved_picks) {
+    saved_picks[key] += count;
   }
   for (const auto& [key, counts] : other.lateness) {
     lateness[key].chunk_count += counts.chunk_count;

@@ -28,6 +28,7 @@ struct Counters {
   std::uint64_t chunks_run = 0;
   std::uint64_t chunks_run_in_outage = 0;
   std::uint64_t held_chunks_run = 0;
+  std::uint64_t home_chunks_run = 0;  // Only in the counters of active arms.
   std::uint64_t adoptions = 0;
   std::uint64_t requests = 0;
   std::uint64_t unanswered_requests = 0;
@@ -44,9 +45,9 @@ struct Counters {
 BOOST_DESCRIBE_STRUCT(Counters, (),
                       (ticks, late_ticks, avoidable_ticks, link_ticks, scene_ticks, power_on_ticks,
                        outage_ticks, quarantined_ticks, moving_ticks, off_plan_ticks, mode_switches,
-                       chunks_run, chunks_run_in_outage, held_chunks_run, adoptions, requests,
-                       unanswered_requests, arrived_chunks, late_chunks, fenced_chunks, go_locals,
-                       uplink_bytes, downlink_bytes, picks))
+                       chunks_run, chunks_run_in_outage, held_chunks_run, home_chunks_run,
+                       adoptions, requests, unanswered_requests, arrived_chunks, late_chunks,
+                       fenced_chunks, go_locals, uplink_bytes, downlink_bytes, picks))
 
 // Over the whole run.
 struct FleetCounters {
@@ -77,11 +78,10 @@ struct TimeBin {
 
 // Of the measured time in which arms were active.
 struct ActiveTotals {
-  Counters counters;  // Only those of ticks and of chunks run.
   Histogram plan_age;
   Histogram observation_bytes;
 };
-BOOST_DESCRIBE_STRUCT(ActiveTotals, (), (counters, plan_age, observation_bytes))
+BOOST_DESCRIBE_STRUCT(ActiveTotals, (), (plan_age, observation_bytes))
 
 struct BystanderLatency {
   Histogram before;
@@ -99,6 +99,7 @@ struct Lateness {
   std::uint64_t late_count = 0;
 };
 inline constexpr Duration kLatenessWindow = 5s;
+inline constexpr Duration kPickRateWindow = 10s;
 
 // The results of the shards that one thread has checked.
 class Totals {
@@ -115,7 +116,7 @@ class Totals {
   // `violation.time` is on the run's timeline.
   void add_violation(Violation violation);
   void merge_from(const Totals& other);
-  // Sorts `violations` and keeps the earliest.
+  // Sorts `violations` and keeps the earliest of each promise.
   void truncate_violations();
 
   std::vector<TimeBin> bins;
@@ -128,6 +129,9 @@ class Totals {
   Histogram failover;
   Histogram observation_bytes;
   ActiveTotals active;
+  std::map<std::uint32_t, Counters> active_counters;  // By site; only of ticks and of chunks run.
+  // By site and kPickRateWindow of the measured time.
+  std::map<std::pair<std::uint32_t, std::int64_t>, std::uint64_t> saved_picks;
   std::vector<BystanderLatency> bystanders;  // Parallel to RunContext::faults.
   std::array<MotionPeaks, 5> motion;         // Indexed by Transition.
   std::map<std::pair<std::uint32_t, std::int64_t>, Lateness> lateness;  // By brain and window.

@@ -32,7 +32,8 @@ bool is_touched(const RunContext& context, const AppliedFault& applied, std::uin
     return overlap.get_length() > 0s;
   }
   return std::ranges::any_of(robot.request_times, [&](const auto& entry) {
-    return applied.includes_brain(entry.first) &&
+    return (applied.includes_brain(entry.first) ||
+            context.is_on_path(*applied.fault, robot.identity.site, entry.first)) &&
            overlap.intersect_with(entry.second).get_length() > 0s;
   });
 }

@@ -208,6 +208,10 @@ class Cluster {
 
 Result<> run_conventional(const Scenario& scenario, const ConventionalSettings& settings,
                           HistorySink& history) {
+  RETURN_IF_ERROR(check_product_features(scenario));
+  if (!scenario.zones.empty()) {
+    return Error{"the conventional design does not model [[zones]]"};
+  }
   for (const Fault& fault : scenario.faults) {
     if (!conventional::is_modelled(fault.kind)) {
       return Error{fmt::format("the conventional design does not model the fault {}",

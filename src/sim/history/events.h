@@ -397,6 +397,29 @@ struct FaultEndEvent {
 };
 BOOST_DESCRIBE_STRUCT(FaultEndEvent, (), (time, fault))
 
+// A further brain starts. Its model is warm after its zone's start delay.
+struct BrainStartEvent {
+  Duration time{};
+  std::uint32_t brain = 0;  // The next unused index.
+  std::uint32_t zone = 0;
+  std::uint32_t rack = 0;
+};
+BOOST_DESCRIBE_STRUCT(BrainStartEvent, (), (time, brain, zone, rack))
+
+// The autoscaler sends SIGTERM to the brain, which never returns.
+struct BrainTerminationEvent {
+  Duration time{};
+  std::uint32_t brain = 0;
+};
+BOOST_DESCRIBE_STRUCT(BrainTerminationEvent, (), (time, brain))
+
+// A brain that has had a SIGTERM has ended, by itself or by the SIGKILL after its notice.
+struct BrainExitEvent {
+  Duration time{};
+  std::uint32_t brain = 0;
+};
+BOOST_DESCRIBE_STRUCT(BrainExitEvent, (), (time, brain))
+
 // The run uses real processes and real time.
 struct RealTimeEvent {
   Duration time{};
@@ -451,6 +474,7 @@ using Event =
                  FaultStartEvent, FaultEndEvent, BrainUsageEvent, ViolationEvent, RunErrorEvent,
                  ResolveEvent, LedgerResetEvent, ActivityEvent, RealTimeEvent, ChunkReplayEvent,
                  WorkerFailureEvent, TrackingEvent, ReplicaOutdatedEvent, ResumeEvent,
-                 EventPageEvent, PurgeEvent, IdReuseEvent, AlarmEvent, FinalPickEvent>;
+                 EventPageEvent, PurgeEvent, IdReuseEvent, AlarmEvent, FinalPickEvent,
+                 BrainStartEvent, BrainTerminationEvent, BrainExitEvent>;
 
 }  // namespace fleetbrain::sim

@@ -45,7 +45,10 @@ constexpr auto kTypeNames = std::to_array<std::string_view>({"power_on",
                                                              "purge",
                                                              "id_reuse",
                                                              "alarm",
-                                                             "final_pick"});
+                                                             "final_pick",
+                                                             "brain_start",
+                                                             "brain_termination",
+                                                             "brain_exit"});
 static_assert(kTypeNames.size() == std::variant_size_v<Event>);
 
 // Writes kFailedGrasp as "failed_grasp".

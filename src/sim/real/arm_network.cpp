@@ -11,23 +11,23 @@
 
 namespace fleetbrain::sim {
 
-ArmNetwork::ArmNetwork(const Scenario& scenario, const ClusterConfig& config,
+ArmNetwork::ArmNetwork(const Scenario& scenario, std::map<std::uint32_t, Endpoint> brain_endpoints,
                        const SecretKey& cluster_secret, HistoryWriter& history, Receiver& receiver)
     : scenario_(scenario),
-      config_(config),
+      brain_endpoints_(std::move(brain_endpoints)),
       cluster_secret_(cluster_secret),
       receiver_(receiver),
       emulator_(scenario, history),
       epoll_(epoll_create1(EPOLL_CLOEXEC)) {
-  for (const BrainConfig& brain : config.brains) {
-    brains_by_endpoint_[brain.robot_endpoint] = brain.id.value;
+  for (const auto& [brain, endpoint] : brain_endpoints_) {
+    brains_by_endpoint_[endpoint] = brain;
   }
 }
 
 Result<> ArmNetwork::add_arm(std::uint32_t robot, const RobotLocation& location,
                              const RobotIdentity& identity) {
   const SocketAddress address =
-      to_socket_address(get_client_endpoint(config_.brains.front().robot_endpoint));
+      to_socket_address(get_client_endpoint(brain_endpoints_.begin()->second));
   FileDescriptor descriptor(
       socket(address.storage.ss_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   epoll_event event{.events = EPOLLIN, .data = {.u64 = arms_.size()}};
@@ -125,7 +125,7 @@ void ArmNetwork::write_packet(const DelayedPacket& packet) {
   for (auto& [fault_index, zombie] : arm.zombies) {
     if (const auto reply = zombie.forge_reply(packet.due_time, packet.bytes)) {
       enter_link(now_, 0ns, packet.arm_index, LinkDirection::kDownlink,
-                 config_.find_brain(zombie.get_brain_id())->robot_endpoint, *reply);
+                 brain_endpoints_.at(zombie.get_brain_id().value), *reply);
     }
   }
 }

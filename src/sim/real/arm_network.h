@@ -4,7 +4,6 @@
 #include <string>
 #include <vector>
 
-#include "config/cluster_config.h"
 #include "sim/world/link_emulator.h"
 #include "sim/world/zombie.h"
 #include "support/common/file.h"
@@ -25,9 +24,9 @@ class ArmNetwork {
                                 std::string_view packet) = 0;
   };
 
-  // The references must outlive the network.
-  ArmNetwork(const Scenario& scenario, const ClusterConfig& config, const SecretKey& cluster_secret,
-             HistoryWriter& history, Receiver& receiver);
+  // The references must outlive the network. `brain_endpoints` is by id.
+  ArmNetwork(const Scenario& scenario, std::map<std::uint32_t, Endpoint> brain_endpoints,
+             const SecretKey& cluster_secret, HistoryWriter& history, Receiver& receiver);
 
   // Arms have consecutive indices from 0.
   Result<> add_arm(std::uint32_t robot, const RobotLocation& location,
@@ -45,6 +44,7 @@ class ArmNetwork {
 
   void start_fault(Duration now, const FaultStartEvent& event);
   void end_fault(Duration now, std::uint32_t fault_index);
+  WanEmulator& get_wan() { return emulator_.get_wan(); }
   void flush_history(Duration now) { emulator_.flush_history(now); }
 
  private:
@@ -71,7 +71,7 @@ class ArmNetwork {
   void write_packet(const DelayedPacket& packet);
 
   const Scenario& scenario_;
-  const ClusterConfig& config_;
+  std::map<std::uint32_t, Endpoint> brain_endpoints_;
   SecretKey cluster_secret_;
   Receiver& receiver_;
   LinkEmulator emulator_;

@@ -24,13 +24,30 @@ namespace fs = std::filesystem;
 // SIGHUP would end a process that has not installed its handler yet.
 constexpr Duration kMinAgeForReload = 500ms;
 
+// The peer endpoints of a few ledger hosts, of as many sites as possible.
+std::string list_join_addresses(const ClusterConfig& config) {
+  constexpr std::size_t kMaxAddressCount = 9;
+  std::vector<std::string> addresses;
+  for (std::size_t rank = 0; rank < kMaxAddressCount; ++rank) {
+    for (const SiteConfig& site : config.sites) {
+      const BrainId host = site.replicas[rank % site.replicas.size()];
+      const std::string address = format_endpoint(config.find_brain(host)->peer_endpoint);
+      if (addresses.size() < kMaxAddressCount && std::ranges::count(addresses, address) == 0) {
+        addresses.push_back(address);
+      }
+    }
+  }
+  return fmt::format("{}", fmt::join(addresses, ","));
+}
+
 }  // namespace
 
 BrainProcess::BrainProcess(const Scenario& scenario, const Deployment& deployment,
-                           std::uint32_t brain)
+                           std::uint32_t brain, const BrainLocation& location)
     : scenario_(scenario),
       deployment_(deployment),
       brain_(brain),
+      location_(location),
       config_path_(deployment.cluster_directory / fmt::format("brain-{}.toml", brain)),
       clock_offset_path_(deployment.cluster_directory / fmt::format("brain-{}.clock", brain)),
       data_directory_(deployment.disk_directory / fmt::format("brain-{}", brain)),
@@ -47,20 +64,45 @@ Result<> BrainProcess::create_files() const {
   if (may_suffer_fault([](const Fault& fault) { return fault.kind == FaultKind::kClockJump; })) {
     RETURN_IF_ERROR(write_wall_clock_offset(clock_offset_path_, 0ns));
   }
-  if (deployment_.is_resuming) {
+  if (deployment_.is_resuming || !is_listed_) {
     return {};
   }
   return bootstrap_disk(deployment_.config.cluster, BrainId{brain_},
                         scenario_.tasks.preloaded_picks, data_directory_);
 }
 
+std::vector<std::string> BrainProcess::make_arguments() const {
+  const BrainPlacement& placement = deployment_.brains[brain_];
+  std::map<std::string, std::string> options = {
+      {"--config", config_path_},
+      {"--id", std::to_string(brain_)},
+      {"--listen-peer", format_endpoint(placement.peer_listen_endpoint)}};
+  if (is_listed_) {
+    options.emplace("--data-directory", data_directory_);
+  } else {
+    const BrainConfig brain = make_brain_config(scenario_, brain_, location_);
+    options.insert({{"--join", list_join_addresses(deployment_.config.cluster)},
+                    {"--zone", brain.zone},
+                    {"--rack", std::to_string(brain.rack)},
+                    {"--workers", std::to_string(brain.worker_count)},
+                    {"--robot-address", format_endpoint(placement.robot_endpoint)},
+                    {"--peer-address", format_endpoint(placement.peer_endpoint)},
+                    {"--listen-robot", format_endpoint(placement.robot_endpoint)},
+                    {"--listen-api", format_endpoint(placement.api_endpoint)}});
+  }
+  std::vector<std::string> arguments = {get_program_directory() / "fleetbrain", "brain"};
+  for (const auto& [name, value] : options) {
+    arguments.insert(arguments.end(), {name, value});
+  }
+  return arguments;
+}
+
 Result<> BrainProcess::start_process() {
-  ProcessOptions options{
-      .arguments = {get_program_directory() / "fleetbrain", "brain", "--config", config_path_,
-                    "--id", std::to_string(brain_), "--data-directory", data_directory_,
-                    "--listen-peer",
-                    format_endpoint(deployment_.brains[brain_].peer_listen_endpoint)},
-      .log_path = log_path_};
+  start_time_ = Duration::max();
+  if (kill_time_) {
+    return {};
+  }
+  ProcessOptions options{.arguments = make_arguments(), .log_path = log_path_};
   if (fs::exists(clock_offset_path_)) {
     const auto environment = make_faketime_environment(clock_offset_path_);
     RETURN_IF_ERROR(environment);
@@ -77,6 +119,16 @@ Result<> BrainProcess::start_process() {
   return {};
 }
 
+Result<> BrainProcess::remove_brain(Duration time, Duration notice) {
+  kill_time_ = std::min(kill_time_.value_or(Duration::max()), time + notice);
+  is_draining_ = true;
+  if (notice == 0s || !process_) {
+    return kill_process(DiskState::kKeep);
+  }
+  send_signal(SIGTERM);
+  return {};
+}
+
 Result<> BrainProcess::start_fault(Duration time, std::uint32_t fault_index) {
   const Fault& fault = scenario_.faults[fault_index];
   switch (fault.kind) {
@@ -87,7 +139,9 @@ Result<> BrainProcess::start_fault(Duration time, std::uint32_t fault_index) {
       send_signal(SIGSTOP);
       return {};
     case FaultKind::kBrainKill:
-      return kill_process(fault.disk);
+      return kill_process(is_listed_ ? fault.disk : DiskState::kKeep);
+    case FaultKind::kBrainPreempt:
+      return remove_brain(time, fault.notice);
     case FaultKind::kBrainDrain:
       is_draining_ = process_.has_value();
       is_restart_due_ = false;
@@ -118,6 +172,12 @@ Result<> BrainProcess::end_fault(std::uint32_t fault_index) {
 }
 
 Result<> BrainProcess::poll_process(Duration now) {
+  if (start_time_ <= now) {
+    return start_process();
+  }
+  if (process_ && kill_time_ && *kill_time_ <= now) {
+    return kill_process(DiskState::kKeep);
+  }
   for (const auto& [fault_index, end_time] : std::map(pauses_)) {
     if (end_time <= now) {
       end_pause(fault_index);
@@ -147,7 +207,7 @@ Result<> BrainProcess::poll_process(Duration now) {
 Result<> BrainProcess::start_measurement() {
   sample_usage();
   usage_.cpu_time = 0ns;
-  if (!process_ || !may_suffer_fault([](const Fault& fault) {
+  if (!process_ || !is_listed_ || !may_suffer_fault([](const Fault& fault) {
         return fault.kind == FaultKind::kBrainKill && fault.disk == DiskState::kStale;
       })) {
     return {};
@@ -164,9 +224,12 @@ ResourceUsage BrainProcess::finish_measurement() {
   return usage_;
 }
 
-std::vector<WorkerFailureEvent> BrainProcess::read_worker_failures(Duration now) const {
+std::vector<Event> BrainProcess::read_events(Duration now) const {
   const Duration timeline_origin = read_boot_clock() - now;
-  std::vector<WorkerFailureEvent> failures;
+  std::vector<Event> events;
+  for (const Duration time : exit_times_) {
+    events.emplace_back(BrainExitEvent{time - timeline_origin, brain_});
+  }
   std::ifstream file(failure_log_path_);
   for (std::string line; std::getline(file, line);) {
     std::istringstream fields(line);
@@ -177,15 +240,17 @@ std::vector<WorkerFailureEvent> BrainProcess::read_worker_failures(Duration now)
     for (std::pair<SiteId, RobotId> robot; fields >> robot.first.value >> robot.second.value;) {
       robots.push_back(robot);
     }
-    failures.push_back({Duration{start_time_ns} - timeline_origin, brain_, Duration{duration_ns},
-                        find_robot_indices(scenario_, robots)});
+    events.emplace_back(WorkerFailureEvent{Duration{start_time_ns} - timeline_origin, brain_,
+                                           Duration{duration_ns},
+                                           find_robot_indices(scenario_, robots)});
   }
-  return failures;
+  return events;
 }
 
 Result<> BrainProcess::kill_process(DiskState disk) {
   sample_usage();
   forget_process();
+  start_time_ = Duration::max();
   is_restart_due_ = false;
   if (disk == DiskState::kKeep) {
     return {};
@@ -200,7 +265,9 @@ Result<> BrainProcess::kill_process(DiskState disk) {
 void BrainProcess::forget_process() {
   process_.reset();
   pauses_.clear();
-  is_draining_ = false;
+  if (std::exchange(is_draining_, false)) {
+    exit_times_.push_back(read_boot_clock());
+  }
   sampled_cpu_time_ = 0ns;
 }
 
@@ -236,7 +303,7 @@ void BrainProcess::sample_usage() {
 bool BrainProcess::may_suffer_fault(bool (*matches)(const Fault& fault)) const {
   const auto members = get_replica_indices(deployment_.config.cluster);
   return std::ranges::any_of(scenario_.faults, [&](const Fault& fault) {
-    return matches(fault) && may_target_brain(scenario_, fault.target, members, brain_);
+    return matches(fault) && may_target_brain(fault.target, members, brain_, location_);
   });
 }
 

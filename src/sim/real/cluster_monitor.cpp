@@ -21,7 +21,9 @@ ClusterMonitor::ClusterMonitor(const DirectorContext& context)
       members.push_back(member.value);
     }
   }
-  for (std::uint32_t brain = 0; brain < context.deployment.brains.size(); ++brain) {
+  for (std::uint32_t brain = 0; brain < std::min<std::size_t>(context.scenario.brains.count,
+                                                              context.deployment.brains.size());
+       ++brain) {
     unready_brains_.insert(brain);
   }
 }
@@ -58,12 +60,15 @@ std::string ClusterMonitor::describe_unready_part() const {
 
 void ClusterMonitor::poll_brain(std::uint32_t brain) {
   const BrainConfig* config = context_.deployment.config.cluster.find_brain(BrainId{brain});
-  if (config == nullptr || !polled_brains_.insert(brain).second) {
+  const std::vector<BrainPlacement>& placements = context_.deployment.brains;
+  if ((config == nullptr && brain >= placements.size()) || !polled_brains_.insert(brain).second) {
     return;
   }
+  const Endpoint& endpoint =
+      config != nullptr ? config->api_endpoint : placements[brain].api_endpoint;
   const HttpRequest request{
       "GET", "/v1/brain", {{"Authorization", "Bearer " + context_.deployment.api_token}}};
-  context_.api.send_request(make_origin(config->api_endpoint), request, kStatusTimeout,
+  context_.api.send_request(make_origin(endpoint), request, kStatusTimeout,
                             [this, brain](const Result<HttpResponse>& response) {
                               polled_brains_.erase(brain);
                               if (response && response->status == 200) {

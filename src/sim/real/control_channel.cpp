@@ -1,10 +1,13 @@
 // Heartbeat: subscriber_id u32 | incarnation u64 | send time i64 | log offset u64 | status u8 |
-//            ArmCounts
-// Reply:     echoed send time i64 (0 if unsolicited) | director time i64 | log offset u64 | log
-// bytes
+//            ArmCounts | WAN usage
+// Reply:     echoed send time i64 (0 if unsolicited) | director time i64 | log offset u64 |
+//            WAN backlogs | log bytes
+// WAN times: count u8 | (queue u16 | microseconds u32) for each
 #include "sim/real/control_channel.h"
 
 #include <fmt/format.h>
+
+#include <algorithm>
 
 #include "sim/history/event_codec.h"
 #include "support/common/bytes.h"
@@ -13,9 +16,40 @@
 namespace fleetbrain::sim {
 namespace {
 
-constexpr std::size_t kMaxLogBytesPerPacket = 1200;
+constexpr std::size_t kMaxReplyBytes = 1224;
+constexpr std::size_t kMaxWanQueuesPerPacket = 128;
 // Longer than the start of any cluster, and than any partition that a run should outlast.
 constexpr Duration kDirectorTimeout = 300s;
+
+// Appends as many of the positive `times` as fit, the longest first, and sets those to 0.
+void move_wan_times(WanQueueTimes& times, std::string& frame) {
+  std::vector<std::uint16_t> queues;
+  for (std::size_t queue = 0; queue < times.size(); ++queue) {
+    if (times[queue] >= 1us) {
+      queues.push_back(static_cast<std::uint16_t>(queue));
+    }
+  }
+  std::ranges::sort(queues, std::greater{}, [&](std::uint16_t queue) { return times[queue]; });
+  queues.resize(std::min(queues.size(), kMaxWanQueuesPerPacket));
+  append_fields(frame, static_cast<std::uint8_t>(queues.size()));
+  for (const std::uint16_t queue : queues) {
+    const Duration time = std::min<Duration>(std::exchange(times[queue], 0ns), 1h);
+    append_fields(frame, queue, static_cast<std::uint32_t>(time / 1us));
+  }
+}
+
+// Adds `offset` to each time that the input has.
+WanQueueTimes consume_wan_times(std::string_view& input, Duration offset = 0ns) {
+  WanQueueTimes times;
+  std::uint8_t count = 0;
+  std::uint16_t queue = 0;
+  std::uint32_t time_us = 0;
+  for (consume_fields(input, count); count > 0 && consume_fields(input, queue, time_us); --count) {
+    times.resize(std::max<std::size_t>(times.size(), queue + 1));
+    times[queue] = offset + time_us * 1us;
+  }
+  return times;
+}
 
 }  // namespace
 
@@ -64,7 +98,8 @@ void ControlPublisher::reply_to_heartbeats() {
                        state.arms.placed_item_count) &&
         state.log_offset <= log_.size()) {
       state.status = static_cast<SubscriberStatus>(status);
-      subscribers_[subscriber_id] = state;
+      const SubscriberState previous = std::exchange(subscribers_[subscriber_id], state);
+      wan_queues_.add_usage(previous.last_heartbeat_time, consume_wan_times(input));
       send_log(state, Duration{send_time_ns});
     }
   }
@@ -88,8 +123,14 @@ void ControlPublisher::flush_events() {
 
 void ControlPublisher::send_log(const SubscriberState& subscriber, Duration echoed_time) {
   std::string frame;
-  append_fields(frame, echoed_time.count(), get_time().count(), subscriber.log_offset);
-  frame.append(log_, subscriber.log_offset, kMaxLogBytesPerPacket);
+  const Duration now = get_time();
+  append_fields(frame, echoed_time.count(), now.count(), subscriber.log_offset);
+  WanQueueTimes backlogs = wan_queues_.get_idle_times();
+  for (Duration& backlog : backlogs) {
+    backlog -= now;
+  }
+  move_wan_times(backlogs, frame);
+  frame.append(log_, subscriber.log_offset, kMaxReplyBytes - frame.size());
   socket_.send_frame(subscriber.endpoint, frame);
 }
 
@@ -138,6 +179,7 @@ void ControlSubscriber::handle_frame(std::string_view frame) {
   if (!consume_fields(frame, echoed_time_ns, director_time_ns, offset)) {
     return;
   }
+  wan_idle_times_ = consume_wan_times(frame, Duration{director_time_ns});
   last_receive_time_ = read_boot_clock();
   // The shortest round trip bounds the error of the origin by half of itself.
   const Duration round_trip = last_receive_time_ - Duration{echoed_time_ns};
@@ -165,6 +207,11 @@ Result<> ControlSubscriber::send_heartbeat(const ArmCounts& arms) {
   return {};
 }
 
+void ControlSubscriber::add_wan_usage(const WanQueueTimes& usage) {
+  unsent_wan_usage_.resize(usage.size());
+  std::ranges::transform(usage, unsent_wan_usage_, unsent_wan_usage_.begin(), std::plus{});
+}
+
 void ControlSubscriber::report_status(SubscriberStatus status) {
   // The process may exit next, so there is no retransmission later.
   constexpr int kCopyCount = 3;
@@ -180,6 +227,7 @@ void ControlSubscriber::send_state() {
   append_fields(frame, subscriber_id_, state_.incarnation, last_send_time_.count(),
                 state_.log_offset, static_cast<std::uint8_t>(state_.status),
                 state_.arms.powered_count, state_.arms.cloud_count, state_.arms.placed_item_count);
+  move_wan_times(unsent_wan_usage_, frame);
   socket_->send_frame(director_, frame);
 }
 

@@ -8,6 +8,7 @@
 
 #include "protocol/packet_cipher.h"
 #include "sim/history/events.h"
+#include "sim/world/wan_emulator.h"
 #include "support/net/datagram_socket.h"
 
 // The director tells the other processes of a run when phases and faults begin. It appends these
@@ -35,8 +36,8 @@ struct SubscriberState {
   ArmCounts arms;
 };
 
-// The log's last event, after the final read. The others are PhaseEvents, fault events, and the
-// RunErrorEvent that aborts a run.
+// The log's last event, after the final read. The others are PhaseEvents, fault events, the starts
+// and terminations of brains, and the RunErrorEvent that aborts a run.
 using EndOfRunEvent = PowerOffEvent;
 
 inline constexpr Duration kHeartbeatInterval = 50ms;
@@ -90,6 +91,7 @@ class ControlPublisher {
   Duration origin_ = read_boot_clock();
   std::string log_;
   std::size_t flushed_size_ = 0;
+  SharedWanQueues wan_queues_;
   std::map<std::uint32_t, SubscriberState> subscribers_;
 };
 
@@ -105,6 +107,9 @@ class ControlSubscriber {
   // Call it at least every kHeartbeatInterval; it sends at most one heartbeat in half of that.
   // Fails if the director has been silent for so long that the run must be over.
   Result<> send_heartbeat(const ArmCounts& arms = {});
+  // The processes share the WAN's queues through the heartbeats and their replies.
+  void add_wan_usage(const WanQueueTimes& usage);
+  [[nodiscard]] const WanQueueTimes& get_wan_idle_times() const { return wan_idle_times_; }
   // kFailed makes the director end the run.
   void report_status(SubscriberStatus status);
 
@@ -122,6 +127,8 @@ class ControlSubscriber {
   std::unique_ptr<ControlSocket> socket_;
   SubscriberState state_;
   std::string undecoded_log_;
+  WanQueueTimes unsent_wan_usage_;
+  WanQueueTimes wan_idle_times_;
   // Readings of the local boot clock.
   Duration origin_{};
   Duration last_send_time_{};

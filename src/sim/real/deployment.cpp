@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <fstream>
 
 #include "config/secrets.h"
 #include "sim/real/loopback_ports.h"
@@ -21,6 +22,9 @@ namespace fs = std::filesystem;
 // A machine's first port is the director's. Each of its brains then has these.
 enum BrainPort : std::uint32_t { kRobotPort, kPeerPort, kApiPort, kRelayedPort, kPortsPerBrain };
 constexpr std::uint16_t kDefaultFirstPort = 7400;
+constexpr const char* kClusterDirectoryName = "fleetsim-cluster";
+// One line for each brain that joins: its id and its robot endpoint.
+constexpr const char* kJoiningBrainsFileName = "joining_brains.txt";
 
 // The machines' first ports.
 struct Machines {
@@ -47,7 +51,7 @@ Result<std::vector<Endpoint>> resolve_hosts(const std::vector<std::string>& host
 Result<Machines> find_machines(const Scenario& scenario, const RealOptions& options) {
   if (!options.hosts) {
     const Result<Endpoint> first =
-        choose_loopback_ports(1 + scenario.brains.count * kPortsPerBrain);
+        choose_loopback_ports(1 + get_max_brain_count(scenario) * kPortsPerBrain);
     RETURN_IF_ERROR(first);
     return Machines{{*first}, {*first}, *first};
   }
@@ -72,7 +76,7 @@ Result<Machines> find_machines(const Scenario& scenario, const RealOptions& opti
 }
 
 bool needs_relay(const Scenario& scenario) {
-  return scenario.brains.peer_delay > 0ns ||
+  return scenario.brains.peer_delay > 0ns || scenario.zones.size() > 1 ||
          std::ranges::any_of(scenario.faults, [](const Fault& fault) {
            return fault.kind == FaultKind::kPartition && fault.peers != PartitionPeers::kRobots &&
                   !fault.is_external;
@@ -98,20 +102,26 @@ void place_brains(const Scenario& scenario, const Machines& machines, Deployment
   deployment.has_relay = needs_relay(scenario);
   const auto range_count = static_cast<std::uint32_t>(machines.brain_machines.size());
   std::vector<std::uint32_t> brain_counts(deployment.machine_names.size());
-  for (BrainConfig& brain : deployment.config.cluster.brains) {
+  for (std::uint32_t brain = 0; brain < get_max_brain_count(scenario); ++brain) {
     // The same division as that into racks, so that equal counts make each machine a rack.
-    const Endpoint& machine = machines.brain_machines[get_rack(
-        {.count = scenario.brains.count, .rack_count = range_count}, brain.id.value)];
+    const Endpoint& machine =
+        machines.brain_machines[brain < scenario.brains.count
+                                    ? get_range_index(brain, scenario.brains.count, range_count)
+                                    : brain % range_count];
     const auto machine_index = static_cast<std::uint32_t>(
         std::ranges::find(deployment.machine_names, format_endpoint(machine)) -
         deployment.machine_names.begin());
     const Endpoint first = add_to_port(machine, 1 + brain_counts[machine_index]++ * kPortsPerBrain);
-    brain.robot_endpoint = add_to_port(first, kRobotPort);
-    brain.peer_endpoint = add_to_port(first, kPeerPort);
-    brain.api_endpoint = add_to_port(first, kApiPort);
     deployment.brains.push_back(
-        {machine_index, machine == machines.local_machine,
+        {machine_index, machine == machines.local_machine, add_to_port(first, kRobotPort),
+         add_to_port(first, kPeerPort), add_to_port(first, kApiPort),
          add_to_port(first, deployment.has_relay ? kRelayedPort : kPeerPort)});
+  }
+  for (BrainConfig& brain : deployment.config.cluster.brains) {
+    const BrainPlacement& placement = deployment.brains[brain.id.value];
+    brain.robot_endpoint = placement.robot_endpoint;
+    brain.peer_endpoint = placement.peer_endpoint;
+    brain.api_endpoint = placement.api_endpoint;
   }
 }
 
@@ -131,7 +141,7 @@ void place_robots(const Scenario& scenario, const Machines& machines, Deployment
 // Removes what an earlier run left in them. Throws fs::filesystem_error.
 void create_directories(const RealOptions& options, Deployment& deployment) {
   deployment.output_directory = fs::absolute(options.output_directory);
-  deployment.cluster_directory = deployment.output_directory / "fleetsim-cluster";
+  deployment.cluster_directory = deployment.output_directory / kClusterDirectoryName;
   deployment.log_directory = deployment.output_directory / "fleetsim-logs";
   deployment.disk_directory =
       fs::absolute(options.data_directory.empty() ? options.output_directory
@@ -156,11 +166,23 @@ Result<> write_cluster_files(const RealOptions& options, Deployment& deployment)
   } else {
     RETURN_IF_ERROR(create_secrets(config.get_secrets_directory()));
   }
+  std::string joining_brains;
+  for (std::uint32_t brain = 0; brain < deployment.brains.size(); ++brain) {
+    if (config.cluster.find_brain(BrainId{brain}) == nullptr) {
+      joining_brains +=
+          fmt::format("{} {}\n", brain, format_endpoint(deployment.brains[brain].robot_endpoint));
+    }
+  }
+  RETURN_IF_ERROR(
+      replace_file(deployment.cluster_directory / kJoiningBrainsFileName, joining_brains));
   return replace_file(config.path, render_config_file(config));
 }
 
 Result<> load_existing_cluster(const Scenario& scenario, const fs::path& path,
                                Deployment& deployment) {
+  if (!scenario.zones.empty()) {
+    return Error{"[[zones]] cannot be applied to brains that the run did not start"};
+  }
   Result<ConfigFile> config = load_config_file(fs::absolute(path));
   RETURN_IF_ERROR(config);
   for (const SiteSettings& site : scenario.sites) {
@@ -191,6 +213,22 @@ Result<> load_secrets(Deployment& deployment) {
 }
 
 }  // namespace
+
+Result<std::map<std::uint32_t, Endpoint>> load_robot_endpoints(const ClusterConfig& config,
+                                                               const fs::path& output_directory) {
+  std::map<std::uint32_t, Endpoint> endpoints;
+  for (const BrainConfig& brain : config.brains) {
+    endpoints[brain.id.value] = brain.robot_endpoint;
+  }
+  std::ifstream file(output_directory / kClusterDirectoryName / kJoiningBrainsFileName);
+  std::uint32_t brain = 0;
+  for (std::string address; file >> brain >> address;) {
+    const Result<Endpoint> endpoint = resolve_endpoint(address);
+    RETURN_IF_ERROR(endpoint);
+    endpoints[brain] = *endpoint;
+  }
+  return endpoints;
+}
 
 fs::path get_program_directory() { return fs::read_symlink("/proc/self/exe").parent_path(); }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -14,6 +15,9 @@ namespace fleetbrain::sim {
 struct BrainPlacement {
   std::uint32_t machine_index = 0;
   bool is_local = false;
+  Endpoint robot_endpoint;
+  Endpoint peer_endpoint;
+  Endpoint api_endpoint;
   // Where the process listens for peers: behind the relay, if there is one.
   Endpoint peer_listen_endpoint;
 };
@@ -24,7 +28,8 @@ struct Deployment {
   SecretKey cluster_secret{};
   std::string api_token;
 
-  std::vector<BrainPlacement> brains;  // Empty for a cluster that the run did not start.
+  // Of the initial and all possible further brains. Empty for a cluster that the run did not start.
+  std::vector<BrainPlacement> brains;
   // The brain hosts and then the robot hosts, each once.
   std::vector<std::string> machine_names;
   std::uint32_t local_machine = 0;
@@ -46,6 +51,11 @@ struct Deployment {
 // Chooses the addresses, and creates the directories, the secrets and the configuration file. On
 // one machine each run has a random loopback address of its own, so concurrent runs do not collide.
 Result<Deployment> prepare_deployment(const Scenario& scenario, const RealOptions& options);
+
+// Returns, by id, the robot endpoints of the brains of `config` and of those that may join in the
+// run whose files are in `output_directory`.
+Result<std::map<std::uint32_t, Endpoint>> load_robot_endpoints(
+    const ClusterConfig& config, const std::filesystem::path& output_directory);
 
 // The directory of this program, which also holds fleetbrain.
 std::filesystem::path get_program_directory();

@@ -19,10 +19,6 @@ bool needs_leader(const Fault& fault) {
          (fault.target.kind == TargetKind::kLeader || fault.target.kind == TargetKind::kFollowers);
 }
 
-bool stops_process(const Fault& fault) {
-  return fault.kind == FaultKind::kBrainKill || fault.kind == FaultKind::kBrainDrain;
-}
-
 }  // namespace
 
 FaultDriver::FaultDriver(const DirectorContext& context,
@@ -33,7 +29,9 @@ FaultDriver::FaultDriver(const DirectorContext& context,
       warehouse_(warehouse),
       steps_(plan_fault_steps(context.scenario)),
       fault_robots_(std::move(fault_robots)),
+      pool_(context.scenario),
       is_live_(context.scenario.brains.count, true),
+      ready_times_(is_live_.size()),
       has_started_(context.scenario.faults.size()),
       timer_(context.loop, [this](BrainTime) { fire_due_steps(); }) {}
 
@@ -59,11 +57,16 @@ void FaultDriver::poll_cluster() {
   for (const auto& [machine, state] : machine_states_) {
     poll_machine(machine);
   }
+  if (is_autoscaler_running_) {
+    warehouse_.read_demands(context_.control.get_time(), pool_);
+    publish_pool_events();
+  }
   context_.control.flush_events();
 }
 
 void FaultDriver::stop_faults() {
   next_step_index_ = steps_.size();
+  is_autoscaler_running_ = false;
   for (std::uint32_t index = 0; index < has_started_.size(); ++index) {
     if (!has_started_[index]) {
       record_error(fmt::format("faults[{}] ({}) had not started by the final read", index,
@@ -95,9 +98,8 @@ void FaultDriver::fire_step(const FaultStep& step) {
   }
   Result<std::vector<std::uint32_t>> brains = std::vector<std::uint32_t>();
   if (targets_brains(fault)) {
-    brains = resolve_target(context_.scenario, step.fault,
-                            {fault.is_external ? std::vector(is_live_.size(), true) : is_live_,
-                             monitor_.get_members(), monitor_.get_leaders()});
+    publish_pool_events();
+    brains = resolve_target(context_.scenario, step.fault, make_view(fault));
   }
   if (!brains) {
     has_started_[step.fault] = true;
@@ -124,8 +126,11 @@ void FaultDriver::start_fault(Duration time, std::uint32_t fault_index,
       brains.empty() || brains.size() > 8 ? ""
                                           : fmt::format(" (brain {})", fmt::join(brains, ", "))));
   for (const std::uint32_t brain : brains) {
-    is_live_[brain] = is_live_[brain] && !stops_process(fault);
+    is_live_[brain] = is_live_[brain] && !stops_processes(fault);
+    ready_times_[brain] = removes_brains(fault) ? Duration::max() : ready_times_[brain];
   }
+  pool_.start_fault(time, fault, brains);
+  publish_pool_events();
   has_started_[fault_index] = true;
   active_faults_[fault_index] = std::move(brains);
 }
@@ -138,10 +143,44 @@ void FaultDriver::end_fault(Duration time, std::uint32_t fault_index) {
   const Fault& fault = context_.scenario.faults[fault_index];
   context_.control.queue_event(FaultEndEvent{time, fault_index});
   context_.history.record_event(FaultEndEvent{time, fault_index});
+  pool_.end_fault(fault);
   context_.print_progress("fault ends: " + describe_fault(context_.scenario, fault));
   for (const std::uint32_t brain : entry.mapped()) {
-    is_live_[brain] = is_live_[brain] || stops_process(fault);
+    is_live_[brain] = is_live_[brain] || stops_processes(fault);
   }
+}
+
+void FaultDriver::publish_pool_events() {
+  for (const Event& event : pool_.take_events()) {
+    if (const auto* error = std::get_if<RunErrorEvent>(&event)) {
+      record_error(error->message);
+      continue;
+    }
+    context_.control.queue_event(event);
+    context_.history.record_event(event);
+    if (const auto* start = std::get_if<BrainStartEvent>(&event)) {
+      const ZoneSettings& zone = context_.scenario.zones[start->zone];
+      is_live_.push_back(true);
+      ready_times_.push_back(start->time + zone.start_delay);
+      context_.print_progress(fmt::format("brain {} starts in {}", start->brain, zone.name));
+    } else if (const auto* termination = std::get_if<BrainTerminationEvent>(&event)) {
+      ready_times_[termination->brain] = Duration::max();
+      context_.print_progress(fmt::format("the autoscaler ends brain {}", termination->brain));
+    }
+  }
+}
+
+ClusterView FaultDriver::make_view(const Fault& fault) const {
+  const std::vector<BrainLocation>& locations = pool_.get_locations();
+  ClusterView view{{},
+                   monitor_.get_members(),
+                   monitor_.get_leaders(),
+                   {locations.begin() + context_.scenario.brains.count, locations.end()}};
+  for (std::size_t brain = 0; brain < locations.size(); ++brain) {
+    view.is_live.push_back(fault.is_external ||
+                           (is_live_[brain] && ready_times_[brain] <= context_.control.get_time()));
+  }
+  return view;
 }
 
 void FaultDriver::poll_machine(std::uint32_t machine) {

@@ -11,7 +11,8 @@
 namespace fleetbrain::sim {
 
 // Fires the scenario's faults: resolves each target once, records it, and publishes it to the
-// processes that apply it. For an external fault it records what the machines' heartbeats show.
+// processes that apply it, like the PoolController's decisions. For an external fault it records
+// what the machines' heartbeats show.
 class FaultDriver {
  public:
   // `fault_robots` is the result of plan_fault_robots.
@@ -44,6 +45,8 @@ class FaultDriver {
   void fire_step(const FaultStep& step);
   void start_fault(Duration time, std::uint32_t fault_index, std::vector<std::uint32_t> brains);
   void end_fault(Duration time, std::uint32_t fault_index);
+  void publish_pool_events();
+  [[nodiscard]] ClusterView make_view(const Fault& fault) const;
   void poll_machine(std::uint32_t machine);
   void start_outage(std::uint32_t machine, Duration start_time);
   void end_outage(std::uint32_t machine, Duration end_time);
@@ -56,7 +59,11 @@ class FaultDriver {
   std::size_t next_step_index_ = 0;
   std::vector<std::vector<std::uint32_t>> fault_robots_;
   std::optional<Duration> measurement_start_time_;
+  PoolController pool_;
+  bool is_autoscaler_running_ = true;
   std::vector<bool> is_live_;
+  // Per brain: the end of its start delay, or Duration::max() once it has been removed.
+  std::vector<Duration> ready_times_;
   std::vector<bool> has_started_;
   std::map<std::uint32_t, std::vector<std::uint32_t>> active_faults_;  // The brains of each.
   std::map<std::uint32_t, ExternalFault> external_faults_;

@@ -31,7 +31,7 @@ constexpr std::chrono::milliseconds kPollInterval = 25ms;
 
 Result<> MachineAgent::start_processes(bool keeps_running) {
   keeps_running_ = keeps_running;
-  RETURN_IF_ERROR(relays_.start_relays(scenario_, deployment_));
+  RETURN_IF_ERROR(relays_.start_relays(deployment_));
   RETURN_IF_ERROR(start_brains());
   for (const Fault& fault : scenario_.faults) {
     if (fault.kind == FaultKind::kClockJump && fault.target.kind == TargetKind::kRobots) {
@@ -48,9 +48,12 @@ Result<> MachineAgent::start_processes(bool keeps_running) {
 Result<> MachineAgent::start_brains() {
   // In parallel, because preloading a long history takes minutes for each replica.
   std::vector<std::future<Result<>>> file_results;
-  for (std::uint32_t brain = 0; brain < deployment_.brains.size(); ++brain) {
+  const std::vector<BrainLocation> locations = list_initial_brains(scenario_);
+  for (std::uint32_t brain = 0; brain < std::min(locations.size(), deployment_.brains.size());
+       ++brain) {
     if (deployment_.brains[brain].is_local) {
-      const auto entry = brains_.try_emplace(brain, scenario_, deployment_, brain).first;
+      const auto entry =
+          brains_.try_emplace(brain, scenario_, deployment_, brain, locations[brain]).first;
       file_results.push_back(
           std::async(std::launch::async, &BrainProcess::create_files, &entry->second));
     }
@@ -106,6 +109,7 @@ Result<> MachineAgent::poll_events() {
     is_finished_ = true;
     control_.report_status(SubscriberStatus::kFinished);
   }
+  relays_.share_wan_queues(control_);
   return control_.send_heartbeat();
 }
 
@@ -126,12 +130,14 @@ Result<> MachineAgent::handle_event(const PhaseEvent& event) {
 Result<> MachineAgent::handle_event(const FaultStartEvent& event) {
   const Fault& fault = scenario_.faults[event.fault];
   const bool precedes_agent = control_.get_time() - event.time > read_boot_clock() - start_time_;
-  if (fault.is_external || precedes_agent) {
+  if (fault.is_external) {
     return {};
   }
-  if (fault.kind == FaultKind::kPartition) {
-    relays_.add_partition(event.fault, fault, event.brains);
-  } else if (fault.kind == FaultKind::kClockJump && fault.target.kind == TargetKind::kRobots) {
+  relays_.start_fault(event);
+  if (precedes_agent && fault.kind != FaultKind::kBrainPreempt) {
+    return {};
+  }
+  if (fault.kind == FaultKind::kClockJump && fault.target.kind == TargetKind::kRobots) {
     return write_wall_clock_offset(get_site_clock_path(fault.target.site),
                                    site_clock_offsets_[fault.target.site] += fault.offset);
   }
@@ -140,7 +146,8 @@ Result<> MachineAgent::handle_event(const FaultStartEvent& event) {
                        [this](std::uint32_t brain) { return brains_.contains(brain); });
   // The targets of a kill die together, before any of them is waited for.
   for (const std::uint32_t brain : local_brains) {
-    if (fault.kind == FaultKind::kBrainKill) {
+    if (fault.kind == FaultKind::kBrainKill ||
+        (fault.kind == FaultKind::kBrainPreempt && fault.notice == 0s)) {
       brains_.at(brain).send_signal(SIGSTOP);
     }
   }
@@ -151,11 +158,30 @@ Result<> MachineAgent::handle_event(const FaultStartEvent& event) {
 }
 
 Result<> MachineAgent::handle_event(const FaultEndEvent& event) {
-  relays_.remove_partition(event.fault);
+  relays_.end_fault(event.fault);
   for (const std::uint32_t brain : fault_brains_[event.fault]) {
     RETURN_IF_ERROR(brains_.at(brain).end_fault(event.fault));
   }
   return {};
+}
+
+Result<> MachineAgent::handle_event(const BrainStartEvent& event) {
+  relays_.add_brain(event);
+  if (!deployment_.brains[event.brain].is_local) {
+    return {};
+  }
+  BrainProcess& process = brains_
+                              .try_emplace(event.brain, scenario_, deployment_, event.brain,
+                                           BrainLocation{event.zone, event.rack})
+                              .first->second;
+  process.schedule_start(event.time + scenario_.zones[event.zone].start_delay);
+  return process.create_files();
+}
+
+Result<> MachineAgent::handle_event(const BrainTerminationEvent& event) {
+  const auto entry = brains_.find(event.brain);
+  return entry == brains_.end() ? Result<>()
+                                : entry->second.remove_brain(event.time, kScaleDownNotice);
 }
 
 Result<> MachineAgent::handle_event(const EndOfRunEvent& /*event*/) {
@@ -200,8 +226,8 @@ Result<> MachineAgent::write_history() {
     (*history)->record_event(event);
   }
   for (const auto& [brain, process] : brains_) {
-    for (const WorkerFailureEvent& failure : process.read_worker_failures(control_.get_time())) {
-      (*history)->record_event(failure);
+    for (const Event& event : process.read_events(control_.get_time())) {
+      (*history)->record_event(event);
     }
   }
   return (*history)->close_output();

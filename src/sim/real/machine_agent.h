@@ -15,7 +15,10 @@ class MachineAgent {
  public:
   // `scenario` and `deployment` must outlive the agent.
   MachineAgent(const Scenario& scenario, const Deployment& deployment, ControlSubscriber control)
-      : scenario_(scenario), deployment_(deployment), control_(std::move(control)) {}
+      : scenario_(scenario),
+        deployment_(deployment),
+        control_(std::move(control)),
+        relays_(scenario) {}
 
   // With `keeps_running`, the robot hosts continue after the end of the run.
   Result<> start_processes(bool keeps_running);
@@ -31,6 +34,8 @@ class MachineAgent {
   Result<> handle_event(const PhaseEvent& event);
   Result<> handle_event(const FaultStartEvent& event);
   Result<> handle_event(const FaultEndEvent& event);
+  Result<> handle_event(const BrainStartEvent& event);
+  Result<> handle_event(const BrainTerminationEvent& event);
   Result<> handle_event(const EndOfRunEvent& event);
   Result<> handle_event(const RunErrorEvent& event);
   static Result<> handle_event(const auto& /*event*/) { return {}; }

@@ -73,37 +73,45 @@ class RelayedConnection : public std::enable_shared_from_this<RelayedConnection>
       return;
     }
     direction.partial_frame.append(buffer.data(), size);
-    if (std::string frames = extract_frames(direction); !frames.empty()) {
-      enqueue_frames(direction, std::move(frames));
-    }
+    enqueue_complete_frames(direction);
     direction.is_reading_suspended = direction.queued_bytes > kMaxQueuedBytes;
     if (!direction.is_reading_suspended) {
       wait_for_bytes(direction);
     }
   }
 
-  // Removes the complete frames from partial_frame, and returns those that are not dropped.
-  std::string extract_frames(Direction& direction) {
+  // Moves them from partial_frame to the queue, without those that are dropped.
+  void enqueue_complete_frames(Direction& direction) {
     std::string frames;
+    Duration max_delay{};
     std::string_view input = direction.partial_frame;
     for (auto header = parse_peer_header(input);
          header && input.size() >= kPeerHeaderBytes + header->body_size;
          header = parse_peer_header(input)) {
       const std::string_view frame = input.substr(0, kPeerHeaderBytes + header->body_size);
+      if (&direction == &inbound_) {
+        client_brain_ = header->sender_id.value;
+      }
       // The challenge is a part of connecting, which the relay does not emulate.
-      if (header->type == PeerFrameType::kChallenge ||
-          !options_.should_drop(header->sender_id.value, options_.brain)) {
+      if (header->type == PeerFrameType::kChallenge) {
         frames += frame;
+      } else if (const std::optional<Duration> delay = options_.route_frame(
+                     header->sender_id.value,
+                     &direction == &inbound_ ? options_.brain : client_brain_, frame.size())) {
+        frames += frame;
+        max_delay = std::max(max_delay, *delay);
       }
       input.remove_prefix(frame.size());
     }
     direction.partial_frame.erase(0, direction.partial_frame.size() - input.size());
-    return frames;
+    if (!frames.empty()) {
+      enqueue_frames(direction, std::move(frames), max_delay);
+    }
   }
 
-  void enqueue_frames(Direction& direction, std::string frames) {
+  void enqueue_frames(Direction& direction, std::string frames, Duration extra_delay = {}) {
     direction.queued_bytes += frames.size();
-    direction.queue.emplace_back(Clock::now() + options_.delay, std::move(frames));
+    direction.queue.emplace_back(Clock::now() + options_.delay + extra_delay, std::move(frames));
     if (direction.queue.size() == 1) {
       forward_first_frames(direction);
     }
@@ -148,6 +156,7 @@ class RelayedConnection : public std::enable_shared_from_this<RelayedConnection>
   TcpSocket server_;
   Direction inbound_;
   Direction outbound_;
+  std::uint32_t client_brain_ = options_.brain;  // Until its first frame.
 };
 
 }  // namespace

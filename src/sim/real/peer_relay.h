@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "fleetbrain/time.h"
 #include "support/net/event_loop.h"
@@ -12,14 +13,15 @@ namespace fleetbrain::sim {
 // destroyed only after the loop has stopped.
 class PeerRelay {
  public:
-  // Returns whether a frame from brain `sender` to brain `receiver` is lost.
-  using DropPredicate = std::function<bool(std::uint32_t sender, std::uint32_t receiver)>;
+  // Returns the extra delay of a frame from brain `sender` to brain `receiver`, unless it is lost.
+  using FrameRouter = std::function<std::optional<Duration>(
+      std::uint32_t sender, std::uint32_t receiver, std::size_t byte_count)>;
 
   struct Options {
     std::uint32_t brain = 0;
     Endpoint brain_endpoint;  // Where the brain really listens.
     Duration delay{};         // One way.
-    DropPredicate should_drop;
+    FrameRouter route_frame;
   };
 
   PeerRelay(EventLoop& loop, Options options);

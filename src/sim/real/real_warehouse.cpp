@@ -13,7 +13,9 @@ void RealWarehouse::send_request(std::uint32_t site, std::uint64_t request_id, s
                                  HttpRequest request) {
   // A cluster that the run did not start can have fewer brains than the scenario.
   const std::vector<BrainConfig>& brains = context_.deployment.config.cluster.brains;
-  const HttpOrigin origin = make_origin(brains[brain % brains.size()].api_endpoint);
+  const HttpOrigin origin = make_origin(context_.deployment.brains.empty()
+                                            ? brains[brain % brains.size()].api_endpoint
+                                            : context_.deployment.brains[brain].api_endpoint);
   const auto handle_response = [this, site, request_id](Result<HttpResponse> response) {
     get_client(site).handle_response(context_.control.get_time(), request_id,
                                      response ? std::optional(*std::move(response)) : std::nullopt);

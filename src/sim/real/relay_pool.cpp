@@ -1,7 +1,6 @@
 #include "sim/real/relay_pool.h"
 
-#include <mutex>
-
+#include "sim/world/random_streams.h"
 #include "support/common/check.h"
 
 namespace fleetbrain::sim {
@@ -11,17 +10,18 @@ constexpr std::size_t kMaxThreadCount = 4;
 
 }  // namespace
 
+RelayPool::RelayPool(const Scenario& scenario)
+    : scenario_(scenario),
+      wan_(scenario),
+      random_(make_random(scenario.seed, RandomStream::kPeerNetwork, 0)) {}
+
 RelayPool::~RelayPool() {
   for (EventLoop& loop : loops_) {
     loop.stop();
   }
 }
 
-Result<> RelayPool::start_relays(const Scenario& scenario, const Deployment& deployment) {
-  const auto should_drop = [this](std::uint32_t sender, std::uint32_t receiver) {
-    const std::shared_lock lock(mutex_);
-    return partitions_.blocks_peer_message(sender, receiver);
-  };
+Result<> RelayPool::start_relays(const Deployment& deployment) {
   for (std::uint32_t brain = 0; brain < deployment.brains.size(); ++brain) {
     if (!deployment.has_relay || !deployment.brains[brain].is_local) {
       continue;
@@ -32,8 +32,9 @@ Result<> RelayPool::start_relays(const Scenario& scenario, const Deployment& dep
     PeerRelay& relay = relays_.emplace_back(
         loops_[relays_.size() % kMaxThreadCount],
         PeerRelay::Options{brain, deployment.brains[brain].peer_listen_endpoint,
-                           scenario.brains.peer_delay, should_drop});
-    RETURN_IF_ERROR(relay.start_listening(deployment.config.cluster.brains[brain].peer_endpoint));
+                           scenario_.brains.peer_delay,
+                           std::bind_front(&RelayPool::route_frame, this)});
+    RETURN_IF_ERROR(relay.start_listening(deployment.brains[brain].peer_endpoint));
   }
   for (EventLoop& loop : loops_) {
     threads_.emplace_back([&loop] { loop.run(); });
@@ -41,15 +42,41 @@ Result<> RelayPool::start_relays(const Scenario& scenario, const Deployment& dep
   return {};
 }
 
-void RelayPool::add_partition(std::uint32_t fault_index, const Fault& fault,
-                              std::vector<std::uint32_t> brains) {
+void RelayPool::start_fault(const FaultStartEvent& event) {
   const std::lock_guard lock(mutex_);
-  partitions_.add_partition(fault_index, fault, std::move(brains));
+  const Fault& fault = scenario_.faults[event.fault];
+  wan_.start_fault(fault);
+  if (fault.kind == FaultKind::kPartition) {
+    partitions_.add_partition(event.fault, fault, event.brains);
+  }
 }
 
-void RelayPool::remove_partition(std::uint32_t fault_index) {
+void RelayPool::end_fault(std::uint32_t fault_index) {
   const std::lock_guard lock(mutex_);
+  wan_.end_fault(scenario_.faults[fault_index]);
   partitions_.remove_partition(fault_index);
+}
+
+void RelayPool::add_brain(const BrainStartEvent& event) {
+  const std::lock_guard lock(mutex_);
+  wan_.add_brain(event.zone);
+}
+
+void RelayPool::share_wan_queues(ControlSubscriber& control) {
+  const std::lock_guard lock(mutex_);
+  timeline_origin_ = read_boot_clock() - control.get_time();
+  control.add_wan_usage(wan_.take_usage());
+  wan_.raise_idle_times(control.get_wan_idle_times());
+}
+
+std::optional<Duration> RelayPool::route_frame(std::uint32_t sender, std::uint32_t receiver,
+                                               std::size_t byte_count) {
+  const std::lock_guard lock(mutex_);
+  if (partitions_.blocks_peer_message(sender, receiver)) {
+    return std::nullopt;
+  }
+  return wan_.forward_message(read_boot_clock() - timeline_origin_, wan_.get_zone(sender),
+                              wan_.get_zone(receiver), byte_count, random_);
 }
 
 }  // namespace fleetbrain::sim

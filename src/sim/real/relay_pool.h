@@ -1,9 +1,10 @@
 #pragma once
 
 #include <deque>
-#include <shared_mutex>
+#include <mutex>
 #include <thread>
 
+#include "sim/real/control_channel.h"
 #include "sim/real/deployment.h"
 #include "sim/real/peer_relay.h"
 #include "sim/world/partition_set.h"
@@ -13,17 +14,28 @@ namespace fleetbrain::sim {
 // The PeerRelays of this machine's brains, on threads of their own.
 class RelayPool {
  public:
-  RelayPool() = default;
+  // `scenario` must outlive the pool.
+  explicit RelayPool(const Scenario& scenario);
   ~RelayPool();
 
-  Result<> start_relays(const Scenario& scenario, const Deployment& deployment);
-  void add_partition(std::uint32_t fault_index, const Fault& fault,
-                     std::vector<std::uint32_t> brains);
-  void remove_partition(std::uint32_t fault_index);
+  Result<> start_relays(const Deployment& deployment);
+  // Both accept every fault.
+  void start_fault(const FaultStartEvent& event);
+  void end_fault(std::uint32_t fault_index);
+  void add_brain(const BrainStartEvent& event);
+  // Exchanges the state of the WAN's queues.
+  void share_wan_queues(ControlSubscriber& control);
 
  private:
-  std::shared_mutex mutex_;
+  std::optional<Duration> route_frame(std::uint32_t sender, std::uint32_t receiver,
+                                      std::size_t byte_count);
+
+  const Scenario& scenario_;
+  std::mutex mutex_;  // Guards the next four members.
   PartitionSet partitions_;
+  WanEmulator wan_;
+  Random random_;
+  Duration timeline_origin_ = read_boot_clock();
   std::deque<EventLoop> loops_;
   std::deque<PeerRelay> relays_;
   std::vector<std::jthread> threads_;

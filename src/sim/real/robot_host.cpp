@@ -8,6 +8,7 @@
 
 #include "config/config_file.h"
 #include "config/secrets.h"
+#include "sim/real/deployment.h"
 #include "sim/real/hosted_arm.h"
 #include "sim/real/robot_partitions.h"
 #include "sim/real/site_guard.h"
@@ -31,14 +32,15 @@ class DiscardingSink final : public BlockSink {
 
 class RobotHost final : private ArmNetwork::Receiver {
  public:
-  RobotHost(const Scenario& scenario, const ClusterConfig& config, const SecretKey& cluster_secret,
+  RobotHost(const Scenario& scenario, const ClusterConfig& config,
+            std::map<std::uint32_t, Endpoint> brain_endpoints, const SecretKey& cluster_secret,
             ControlSubscriber& control, HistoryWriter& history)
       : scenario_(scenario),
         config_(config),
         cluster_secret_(cluster_secret),
         control_(control),
         history_(history),
-        network_(scenario, config, cluster_secret, history, *this),
+        network_(scenario, std::move(brain_endpoints), cluster_secret, history, *this),
         context_{{scenario, history, secure_random_}, control, network_, journal_writer_} {}
 
   Result<> add_arms(const RobotPartition& partition,
@@ -127,6 +129,7 @@ class RobotHost final : private ArmNetwork::Receiver {
     for (const Event& event : control_.receive_events()) {
       std::visit([this](const auto& alternative) { handle_event(alternative); }, event);
     }
+    network_.get_wan().raise_idle_times(control_.get_wan_idle_times());
     const Duration now = read_boot_clock();
     if (now < next_heartbeat_time_) {
       return {};
@@ -138,6 +141,7 @@ class RobotHost final : private ArmNetwork::Receiver {
       counts.cloud_count += arm.get_arm().is_under_cloud_control() ? 1 : 0;
       counts.placed_item_count += arm.get_arm().get_placed_item_count();
     }
+    control_.add_wan_usage(network_.get_wan().take_usage());
     return control_.send_heartbeat(counts);
   }
 
@@ -187,6 +191,7 @@ class RobotHost final : private ArmNetwork::Receiver {
     }
   }
 
+  void handle_event(const BrainStartEvent& event) { network_.get_wan().add_brain(event.zone); }
   void handle_event(const EndOfRunEvent& /*event*/) { has_ended_ = true; }
   void handle_event(const auto& /*event*/) {}
 
@@ -271,7 +276,10 @@ Result<> run_robot_host(const RobotHostOptions& options) {
                            ->open_writer(fmt::format("robots-{}", options.partition_index));
   RETURN_IF_ERROR(history);
 
-  RobotHost host(*scenario, config->cluster, *secret, *control, **history);
+  auto brain_endpoints = load_robot_endpoints(config->cluster, options.output_directory);
+  RETURN_IF_ERROR(brain_endpoints);
+  RobotHost host(*scenario, config->cluster, *std::move(brain_endpoints), *secret, *control,
+                 **history);
   RETURN_IF_ERROR(host.add_arms(partitions[options.partition_index], options.journal_directory));
   RETURN_IF_ERROR(host.run_until_end());
   control->report_status(SubscriberStatus::kFinished);

@@ -82,6 +82,16 @@ std::string render_summary(const Scenario& scenario, const Report& report) {
       fmt::format("{}, seed {}: {} robots on {} brains, {:.0f}% load\n", scenario.name,
                   scenario.seed, metrics.robot_count, metrics.brain_count, metrics.load * 100);
   text += format_figures(metrics);
+  if (!scenario.zones.empty()) {
+    text += fmt::format(
+        "  zones      {:.0f}% of active chunks from home; {:.1f} brains and {:.1f} workers on "
+        "average\n"
+        "  worst site {:.2f} Hz, {:.1f} ppm avoidable; {:.0f}% of its picks in 10 s\n",
+        metrics.home_zone_fraction.value_or(0) * 100, metrics.mean_brain_count,
+        metrics.mean_worker_count, metrics.worst_site_active_chunk_rate_hz.value_or(0),
+        metrics.worst_site_active_avoidable_fallback_ppm.value_or(0),
+        metrics.worst_site_pick_rate_fraction * 100);
+  }
   text += fmt::format("  history    hash {:016x}\n", report.history_hash);
   for (const ExpectationResult& result : report.expectations) {
     if (!result.is_met || !result.value) {

@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include <boost/algorithm/string.hpp>
+#include <charconv>
 
+#include "sim/scenario/zones.h"
 #include "support/common/check.h"
 #include "support/common/text.h"
 
@@ -26,6 +28,35 @@ Result<std::uint32_t> parse_bounded_integer(std::string_view text, std::int64_t 
   return *value;
 }
 
+Result<> parse_zone_argument(const Scenario& scenario, std::string_view argument,
+                             FaultTarget& target) {
+  target.kind = TargetKind::kZone;
+  const bool has_amount = argument.find(':') != std::string_view::npos;
+  RETURN_IF_ERROR(assign_result(target.first, find_zone(scenario, take_token(argument, ':'))));
+  if (!has_amount) {
+    return {};
+  }
+  if (!argument.ends_with('%')) {
+    return assign_result(target.count, parse_bounded_integer(argument, 1, kMaxBrainCount));
+  }
+  double& percentage = target.percentage.emplace();
+  const auto [end, error] = std::from_chars(&argument.front(), &argument.back(), percentage);
+  const bool is_valid =
+      error == std::errc{} && end == &argument.back() && percentage >= 0 && percentage <= 100;
+  return is_valid ? Result<>{}
+                  : Error{fmt::format("'{}' is not a percentage from 0% to 100%", argument)};
+}
+
+template <typename Settings>
+Result<std::uint32_t> find_name(const std::vector<Settings>& list, std::string_view kind,
+                                std::string_view name) {
+  const auto entry = std::ranges::find(list, name, &Settings::name);
+  if (entry == list.end()) {
+    return Error{fmt::format("no {} is named '{}'", kind, name)};
+  }
+  return static_cast<std::uint32_t>(entry - list.begin());
+}
+
 Result<> parse_argument(const Scenario& scenario, const std::string& keyword,
                         std::string_view argument, FaultTarget& target) {
   const BrainSettings& brains = scenario.brains;
@@ -34,6 +65,9 @@ Result<> parse_argument(const Scenario& scenario, const std::string& keyword,
     RETURN_IF_ERROR(assign_result(target.first, parse_bounded_integer(first, 0, brains.count - 1)));
     return assign_result(target.last,
                          parse_bounded_integer(argument, target.first, brains.count - 1));
+  }
+  if (keyword == "zone") {
+    return parse_zone_argument(scenario, argument, target);
   }
   if (keyword == "rack") {
     target.kind = TargetKind::kRack;
@@ -59,7 +93,7 @@ Result<> parse_argument(const Scenario& scenario, const std::string& keyword,
   } else {
     return Error{
         "expected brain:N, brains:A-B, rack:N, leader:SITE, followers:SITE:N, replicas:SITE, "
-        "random:N or robots:SITE"};
+        "random:N, zone:NAME, zone:NAME:N, zone:NAME:N% or robots:SITE"};
   }
   return assign_result(target.site, find_site(scenario, argument));
 }
@@ -67,11 +101,11 @@ Result<> parse_argument(const Scenario& scenario, const std::string& keyword,
 }  // namespace
 
 Result<std::uint32_t> find_site(const Scenario& scenario, std::string_view name) {
-  const auto site = std::ranges::find(scenario.sites, name, &SiteSettings::name);
-  if (site == scenario.sites.end()) {
-    return Error{fmt::format("no site is named '{}'", name)};
-  }
-  return static_cast<std::uint32_t>(site - scenario.sites.begin());
+  return find_name(scenario.sites, "site", name);
+}
+
+Result<std::uint32_t> find_zone(const Scenario& scenario, std::string_view name) {
+  return find_name(scenario.zones, "zone", name);
 }
 
 Result<FaultTarget> parse_target(const Scenario& scenario, std::string_view text) {
@@ -101,6 +135,10 @@ std::string format_target(const Scenario& scenario, const FaultTarget& target) {
       return "replicas:" + scenario.sites[target.site].name;
     case TargetKind::kRandom:
       return fmt::format("random:{}", target.count);
+    case TargetKind::kZone:
+      return "zone:" + scenario.zones[target.first].name +
+             (target.count > 0 ? fmt::format(":{}", target.count) : "") +
+             (target.percentage ? fmt::format(":{}%", *target.percentage) : "");
     case TargetKind::kRobots:
       return "robots:" + scenario.sites[target.site].name;
   }

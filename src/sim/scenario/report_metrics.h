@@ -19,12 +19,17 @@ struct ActivityMetrics {
   std::optional<double> active_observation_bytes_p10;
   std::optional<double> observation_bytes_mean;
   std::optional<double> task_wait_p99_ms;
+  std::optional<double> worst_site_active_avoidable_fallback_ppm;
+  std::optional<double> worst_site_active_chunk_rate_hz;
+  std::optional<double> home_zone_fraction;
 };
 BOOST_DESCRIBE_STRUCT(ActivityMetrics, (),
                       (active_fraction, active_avoidable_fallback_ppm, active_fallback_ppm,
                        active_chunk_rate_hz, idle_chunk_rate_hz, active_plan_age_p99_ms,
                        active_observation_bytes_mean, active_observation_bytes_p10,
-                       observation_bytes_mean, task_wait_p99_ms))
+                       observation_bytes_mean, task_wait_p99_ms,
+                       worst_site_active_avoidable_fallback_ppm, worst_site_active_chunk_rate_hz,
+                       home_zone_fraction))
 
 // The keys on the time that robots take to regain cloud control.
 struct RecoveryMetrics {
@@ -46,9 +51,20 @@ struct PlanMetrics {
 };
 BOOST_DESCRIBE_STRUCT(PlanMetrics, (), (off_plan_ppm, quarantined_ppm, held_chunk_fraction))
 
+// The keys on single sites, on where the chunks come from, and on the size of the pool.
+struct ZoneMetrics {
+  double worst_site_pick_rate_fraction = 0;
+  double mean_brain_count = 0;
+  double mean_worker_count = 0;
+  double cellular_bytes_fraction = 0;  // No scenario that can run has a cellular path.
+};
+BOOST_DESCRIBE_STRUCT(ZoneMetrics, (),
+                      (worst_site_pick_rate_fraction, mean_brain_count, mean_worker_count,
+                       cellular_bytes_fraction))
+
 // The numeric keys of report.json, which [expect] may limit. docs/scenarios.md defines each. A
 // quantile or ratio without samples is 0. BOOST_DESCRIBE_STRUCT takes at most 52 members.
-struct ReportMetrics : ActivityMetrics, RecoveryMetrics, PlanMetrics {
+struct ReportMetrics : ActivityMetrics, RecoveryMetrics, PlanMetrics, ZoneMetrics {
   std::uint64_t violation_count = 0;
   double load = 0;
   std::uint64_t robot_count = 0;
@@ -128,7 +144,8 @@ void visit_metrics(const ReportMetrics& metrics, Visitor&& visit) {
   using boost::describe::describe_members, boost::describe::mod_public;
   using Members = boost::mp11::mp_append<
       describe_members<ReportMetrics, mod_public>, describe_members<ActivityMetrics, mod_public>,
-      describe_members<RecoveryMetrics, mod_public>, describe_members<PlanMetrics, mod_public>>;
+      describe_members<RecoveryMetrics, mod_public>, describe_members<PlanMetrics, mod_public>,
+      describe_members<ZoneMetrics, mod_public>>;
   boost::mp11::mp_for_each<Members>(
       [&](auto member) { visit(member.name, metrics.*member.pointer); });
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sim/scenario/simulated_tasks.h"
+#include "sim/scenario/zones.h"
 
 namespace fleetbrain::sim {
 
@@ -29,18 +30,34 @@ std::vector<RobotLocation> list_robots(const Scenario& scenario) {
   return robots;
 }
 
-std::uint32_t get_rack(const BrainSettings& brains, std::uint32_t brain) {
-  return static_cast<std::uint32_t>(std::uint64_t{brain} * brains.rack_count / brains.count);
+std::uint32_t get_range_index(std::uint32_t index, std::uint32_t count, std::uint32_t range_count) {
+  return static_cast<std::uint32_t>(std::uint64_t{index} * range_count / count);
 }
 
-double get_brain_capacity_hz(const Scenario& scenario) {
+Result<> check_product_features(const Scenario& scenario) {
+  if (scenario.control.codec == Codec::kVideo) {
+    return Error{"control.codec = \"video\" cannot run: this version sends only JPEG frames"};
+  }
+  if (scenario.cellular) {
+    return Error{"[cellular] cannot run: in this version a robot has only one network path"};
+  }
+  if (std::ranges::any_of(scenario.zones, &ZoneSettings::is_ephemeral) ||
+      std::ranges::count(scenario.faults, FaultKind::kBrainJoin, &Fault::kind) > 0) {
+    return Error{
+        "is_ephemeral = true and brain_join cannot run: in this version every brain must be in "
+        "the configuration file"};
+  }
+  return {};
+}
+
+double get_brain_capacity_hz(const Scenario& scenario, std::uint32_t zone) {
   const PolicySettings& policy = scenario.policy;
   double capacity_hz = 0;
   for (std::uint32_t size = 1; size <= policy.max_batch; ++size) {
     // The lower bound keeps the capacity of an instant policy finite.
     const Duration batch_time = std::max<Duration>(policy.delay.get_mean_batch_time(size), 1us);
     capacity_hz =
-        std::max(capacity_hz, scenario.brains.worker_count * size / to_seconds(batch_time));
+        std::max(capacity_hz, get_worker_count(scenario, zone) * size / to_seconds(batch_time));
   }
   return capacity_hz;
 }
@@ -64,6 +81,11 @@ std::string get_task_id_prefix(const TaskSettings& tasks) {
 }
 
 bool requires_virtual_time(const Fault& fault) { return fault.kind >= FaultKind::kDiskSlow; }
+
+bool stops_processes(const Fault& fault) {
+  return fault.kind == FaultKind::kBrainKill || fault.kind == FaultKind::kBrainDrain ||
+         fault.kind == FaultKind::kBrainPreempt;
+}
 
 bool is_ledger_procedure(const Fault& fault) {
   return fault.kind >= FaultKind::kMemberChange && fault.kind <= FaultKind::kIdReuse;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "config/cluster_config.h"
+#include "fleetbrain/result.h"
 #include "fleetbrain/time.h"
 #include "policy/simulated/input_effect.h"
 #include "sim/scenario/task_defect.h"
@@ -13,6 +14,7 @@
 // The content of a scenario file. docs/scenarios.md defines each key.
 namespace fleetbrain::sim {
 
+// With zones, `count` and `rack_count` are their sums.
 struct BrainSettings {
   std::uint32_t count = 150;
   std::uint32_t replica_count = 5;
@@ -21,15 +23,48 @@ struct BrainSettings {
   Duration peer_delay{};
 };
 
+// The link between a zone and the backbone.
+struct WanSettings {
+  Duration delay{};
+  double mbit_s = 0;  // 0 for unlimited.
+  double loss = 0;
+  std::uint32_t max_packet_bytes = 0;  // Of a UDP payload; 0 for unlimited.
+};
+
+struct WanOverrides {
+  std::optional<Duration> delay;
+  std::optional<double> mbit_s;
+  std::optional<double> loss;
+  std::optional<std::uint32_t> max_packet_bytes;
+};
+
+struct ZoneSettings {
+  std::string name;
+  std::uint32_t brain_count = 0;  // At the start.
+  std::uint32_t rack_count = 3;
+  std::optional<std::uint32_t> worker_count;
+  WanSettings wan;
+  bool is_ephemeral = false;
+  std::uint32_t max_brain_count = 0;
+  Duration start_delay = 20s;
+
+  [[nodiscard]] bool is_autoscaled() const { return max_brain_count > 0; }
+};
+
 struct PolicySettings {
   SimulatedPolicyConfig delay;
   std::uint32_t max_batch = 8;
   IdleMode idle_mode = IdleMode::kRun;
 };
 
+enum class Codec : std::uint8_t { kJpeg, kVideo };
+
 struct ControlSettings : ControlConfig {
   std::uint32_t observation_bytes = 256;
   std::optional<std::uint32_t> min_observation_bytes;
+  Codec codec = Codec::kJpeg;
+  double inter_frame_ratio = 0.25;
+  double key_frame_ratio = 0.5;
 
   [[nodiscard]] std::uint32_t get_min_observation_bytes() const {
     return min_observation_bytes.value_or(observation_bytes);
@@ -62,6 +97,13 @@ struct WifiSettings {
   [[nodiscard]] bool has_limited_airtime() const {
     return model == WifiModel::kContention || access_point_mbit_s > 0;
   }
+};
+
+struct CellularSettings {
+  Duration base_delay = 20ms;
+  Duration jitter = 8ms;
+  double loss = 0.005;
+  double site_mbit_s = 200;
 };
 
 struct TaskSettings {
@@ -116,6 +158,7 @@ struct SiteSettings {
   std::uint32_t robot_count = 0;
   std::uint32_t robots_per_access_point = 300;
   Duration wan_delay = 2ms;
+  std::uint32_t home_zone = 0;  // Index into Scenario::zones.
 };
 
 enum class FaultKind : std::uint8_t {
@@ -134,6 +177,12 @@ enum class FaultKind : std::uint8_t {
   kBadInput,
   kBadTasks,
   kGripperFailure,
+  kWanOutage,
+  kWanDegrade,
+  kBrainJoin,
+  kBrainPreempt,
+  kZoneStockout,
+  kLoadChange,
   // The remaining kinds need virtual time.
   kDiskSlow,         // target, factor, duration: multiplies the sync time.
   kDiskFull,         // target, duration: writes fail.
@@ -162,6 +211,7 @@ enum class TargetKind : std::uint8_t {
   kReplicas,   // Uses `site`.
   kRandom,     // Uses `count`.
   kRobots,     // Uses `site`; only for clock_jump.
+  kZone,       // Uses `first`, and `count` or `percentage` unless it means all of its brains.
 };
 
 struct FaultTarget {
@@ -170,6 +220,7 @@ struct FaultTarget {
   std::uint32_t last = 0;  // Inclusive.
   std::uint32_t site = 0;  // Index into Scenario::sites.
   std::uint32_t count = 0;
+  std::optional<double> percentage;
 };
 
 enum class DiskState : std::uint8_t { kKeep, kEmpty, kStale, kCorrupt };
@@ -198,6 +249,11 @@ struct Fault {
   // several machines records when they fall silent and return; virtual time applies it as usual.
   bool is_external = false;
   TaskConfig tasks;
+  std::uint32_t zone = 0;  // Index into Scenario::zones.
+  WanOverrides wan;
+  Duration notice{};
+  Duration ramp{};
+  std::optional<std::uint32_t> load_site;  // Of a load_change; absent for all sites.
 };
 
 // A limit on a numeric key of report.json.
@@ -219,6 +275,8 @@ struct Scenario {
   WifiSettings wifi;
   TaskSettings tasks;
   VirtualSettings virtual_time;
+  std::optional<CellularSettings> cellular;
+  std::vector<ZoneSettings> zones;
   std::vector<SiteSettings> sites;
   std::vector<Fault> faults;  // In file order, which need not be time order.
   std::vector<Expectation> expectations;
@@ -238,10 +296,14 @@ struct RobotLocation {
 // index in this list is its `robot` in the history.
 std::vector<RobotLocation> list_robots(const Scenario& scenario);
 
-std::uint32_t get_rack(const BrainSettings& brains, std::uint32_t brain);
+// The range that holds `index`, if `count` indices form `range_count` equal contiguous ranges.
+std::uint32_t get_range_index(std::uint32_t index, std::uint32_t count, std::uint32_t range_count);
 
-// Chunks per second of one brain at its most efficient batch size.
-double get_brain_capacity_hz(const Scenario& scenario);
+// Chunks per second of one of the zone's brains at its most efficient batch size.
+double get_brain_capacity_hz(const Scenario& scenario, std::uint32_t zone = 0);
+
+// Fails if the scenario uses a feature that the product lacks.
+Result<> check_product_features(const Scenario& scenario);
 
 // Returns Scenario::wifi, then the settings of each wifi_degrade fault.
 std::vector<const WifiSettings*> list_wifi_settings(const Scenario& scenario);
@@ -257,6 +319,14 @@ bool requires_virtual_time(const Fault& fault);
 // A fault that changes how a running arm behaves.
 inline bool is_arm_fault(const Fault& fault) {
   return fault.kind == FaultKind::kBadInput || fault.kind == FaultKind::kGripperFailure;
+}
+
+// A kill, a drain or a preemption.
+bool stops_processes(const Fault& fault);
+
+// Whether it stops its targets for good.
+inline bool removes_brains(const Fault& fault) {
+  return stops_processes(fault) && !fault.restart_after;
 }
 
 // The kinds from kMemberChange to kIdReuse. Each ends when it is complete.

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "sim/scenario/phy_rate.h"
-#include "sim/scenario/scenario.h"
+#include "sim/scenario/zones.h"
 
 // The keys of each table with their inclusive ranges, shared by the parser and the renderer. The
 // unit of a duration's range is the suffix of its key.
@@ -12,21 +12,22 @@ namespace fleetbrain::sim {
 
 inline constexpr double kMaxSeconds = 604'800;
 inline constexpr double kMaxRobotCount = 1'000'000;
-inline constexpr std::uint32_t kMaxBrainCount = 10'000;
 
 // In the order of the enumerators.
 inline const std::vector<std::string_view> kFaultNames = {
-    "ap_outage",       "wifi_degrade",     "brain_pause",    "brain_kill",      "brain_slow",
-    "brain_zombie",    "brain_drain",      "partition",      "clock_jump",      "robot_restart",
-    "robot_join",      "task_burst",       "bad_input",      "bad_tasks",       "gripper_failure",
-    "disk_slow",       "disk_full",        "brain_clone",    "robot_clone",     "config_change",
-    "member_change",   "ledger_backup",    "ledger_restore", "replica_restore", "member_loss",
-    "forced_recovery", "ledger_reinstate", "ledger_archive", "id_reuse",        "robot_revoke",
-    "task_cancel",     "robot_pause"};
+    "ap_outage",     "wifi_degrade",    "brain_pause",      "brain_kill",     "brain_slow",
+    "brain_zombie",  "brain_drain",     "partition",        "clock_jump",     "robot_restart",
+    "robot_join",    "task_burst",      "bad_input",        "bad_tasks",      "gripper_failure",
+    "wan_outage",    "wan_degrade",     "brain_join",       "brain_preempt",  "zone_stockout",
+    "load_change",   "disk_slow",       "disk_full",        "brain_clone",    "robot_clone",
+    "config_change", "member_change",   "ledger_backup",    "ledger_restore", "replica_restore",
+    "member_loss",   "forced_recovery", "ledger_reinstate", "ledger_archive", "id_reuse",
+    "robot_revoke",  "task_cancel",     "robot_pause"};
 inline const std::vector<std::string_view> kDiskNames = {"keep", "empty", "stale", "corrupt"};
 inline const std::vector<std::string_view> kEffectNames = {"refuse", "nan",   "raise",
                                                            "slow",   "crash", "hang"};
 inline const std::vector<std::string_view> kPeerNames = {"brains", "robots", "all"};
+inline const std::vector<std::string_view> kCodecNames = {"jpeg", "video"};
 inline const std::vector<std::string_view> kWifiModelNames = {"queue", "contention"};
 
 template <typename Keys>
@@ -40,11 +41,43 @@ void visit_keys(Keys& keys, Scenario& scenario) {
 
 template <typename Keys>
 void visit_keys(Keys& keys, BrainSettings& brains) {
-  keys.visit_number("count", brains.count, 1, kMaxBrainCount);
+  if (!keys.has_zones()) {
+    keys.visit_number("count", brains.count, 1, kMaxBrainCount);
+  }
   keys.visit_number("replicas", brains.replica_count, 1, 9);
-  keys.visit_number("racks", brains.rack_count, 1, 10'000);
+  if (!keys.has_zones()) {
+    keys.visit_number("racks", brains.rack_count, 1, 10'000);
+  }
   keys.visit_number("workers", brains.worker_count, 1, 256);
   keys.visit_number("peer_delay_ms", brains.peer_delay, 0, 10'000);
+}
+
+// `wan` is a WanSettings or a WanOverrides.
+template <typename Keys>
+void visit_wan_keys(Keys& keys, auto& wan) {
+  keys.visit_number("wan_delay_ms", wan.delay, 0, 10'000);
+  keys.visit_number("wan_mbit_s", wan.mbit_s, 0, 1e6);
+  keys.visit_number("wan_loss", wan.loss, 0, 1);
+}
+
+template <typename Keys>
+void visit_keys(Keys& keys, ZoneSettings& zone) {
+  keys.require_key("name").visit_string("name", zone.name);
+  keys.require_key("brains").visit_number("brains", zone.brain_count, 0, kMaxBrainCount);
+  keys.visit_number("racks", zone.rack_count, 1, 10'000);
+  keys.visit_number("workers", zone.worker_count, 1, 256);
+  visit_wan_keys(keys, zone.wan);
+  keys.visit_boolean("is_ephemeral", zone.is_ephemeral);
+  keys.visit_number("max_brains", zone.max_brain_count, 0, kMaxBrainCount);
+  keys.visit_number("start_delay_s", zone.start_delay, 0, kMaxSeconds);
+}
+
+template <typename Keys>
+void visit_keys(Keys& keys, CellularSettings& cellular) {
+  keys.visit_number("base_delay_ms", cellular.base_delay, 0, 10'000);
+  keys.visit_number("jitter_ms", cellular.jitter, 0, 10'000);
+  keys.visit_number("loss", cellular.loss, 0, 1);
+  keys.visit_number("site_mbit_s", cellular.site_mbit_s, 0, 1e6);
 }
 
 template <typename Keys>
@@ -69,6 +102,9 @@ void visit_keys(Keys& keys, ControlSettings& control) {
   keys.visit_number("observation_bytes", control.observation_bytes, 0, 1 << 20);
   keys.visit_number("min_observation_bytes", control.min_observation_bytes, 0,
                     control.observation_bytes);
+  keys.visit_keyword("codec", control.codec, kCodecNames);
+  keys.visit_number("inter_frame_ratio", control.inter_frame_ratio, 0, 1);
+  keys.visit_number("key_frame_ratio", control.key_frame_ratio, 0, 10);
 }
 
 template <typename Keys>
@@ -147,6 +183,9 @@ void visit_keys(Keys& keys, SiteSettings& site) {
   keys.require_key("robots").visit_number("robots", site.robot_count, 0, kMaxRobotCount);
   keys.visit_number("robots_per_access_point", site.robots_per_access_point, 1, kMaxRobotCount);
   keys.visit_number("wan_delay_ms", site.wan_delay, 0, 10'000);
+  if (keys.has_zones()) {
+    keys.require_key("home_zone").visit_zone("home_zone", site.home_zone);
+  }
 }
 
 template <typename... Kinds>
@@ -160,6 +199,14 @@ inline bool has_site_key(const Fault& fault) {
                  kRobotRestart, kRobotJoin, kTaskBurst, kRobotClone, kRobotPause, kRobotRevoke,
                  kTaskCancel) ||
          is_ledger_procedure(fault);
+}
+
+inline bool has_zone_key(const Fault& fault) {
+  return is_wan_fault(fault) || is_kind(fault, FaultKind::kBrainJoin, FaultKind::kZoneStockout);
+}
+
+inline bool has_target_key(const Fault& fault) {
+  return !has_site_key(fault) && !has_zone_key(fault) && fault.kind != FaultKind::kLoadChange;
 }
 
 inline bool has_count_key(const Fault& fault) {
@@ -176,7 +223,9 @@ void visit_keys(Keys& keys, Fault& fault) {
   keys.require_key("kind").visit_keyword("kind", fault.kind, kFaultNames);
   if (has_site_key(fault)) {
     keys.require_key("site").visit_site("site", fault.site);
-  } else {
+  } else if (has_zone_key(fault)) {
+    keys.require_key("zone").visit_zone("zone", fault.zone);
+  } else if (has_target_key(fault)) {
     keys.require_key("target").visit_target("target", fault.target);
   }
   if (is_kind(fault, kApOutage, kWifiDegrade)) {
@@ -184,6 +233,8 @@ void visit_keys(Keys& keys, Fault& fault) {
         .visit_number("access_point", fault.access_point, 0, kMaxRobotCount);
   } else if (is_kind(fault, kMemberChange, kMemberLoss, kForcedRecovery)) {
     keys.require_key("count").visit_number("count", fault.count, 1, 9);
+  } else if (fault.kind == kBrainJoin) {
+    keys.require_key("count").visit_number("count", fault.count, 1, kMaxBrainCount);
   } else if (has_count_key(fault)) {
     keys.require_key("count").visit_number("count", fault.count, 1, 10'000'000);
   }
@@ -191,7 +242,8 @@ void visit_keys(Keys& keys, Fault& fault) {
     keys.visit_number("restart_after_s", fault.restart_after, 0, kMaxSeconds);
     keys.visit_boolean("upgrade", fault.is_upgrade);
   } else if (!is_kind(fault, kBadTasks, kClockJump, kConfigChange, kMemberChange, kLedgerBackup,
-                      kLedgerArchive, kIdReuse, kRobotJoin, kTaskBurst, kTaskCancel)) {
+                      kLedgerArchive, kIdReuse, kRobotJoin, kTaskBurst, kTaskCancel, kBrainJoin,
+                      kBrainPreempt, kLoadChange)) {
     keys.require_key("duration_s").visit_number("duration_s", fault.duration, 0, kMaxSeconds);
   }
   if (is_kind(fault, kBrainKill, kPartition)) {
@@ -219,6 +271,15 @@ void visit_keys(Keys& keys, Fault& fault) {
     keys.visit_number("duration_s", fault.duration, 0, kMaxSeconds);
   } else if (fault.kind == kWifiDegrade) {
     visit_keys(keys, fault.wifi);
+  } else if (fault.kind == kWanDegrade) {
+    visit_wan_keys(keys, fault.wan);
+    keys.visit_number("max_packet_bytes", fault.wan.max_packet_bytes, 1, 65'535);
+  } else if (fault.kind == kBrainPreempt) {
+    keys.require_key("notice_s").visit_number("notice_s", fault.notice, 0, kMaxSeconds);
+  } else if (fault.kind == kLoadChange) {
+    keys.require_key("factor").visit_number("factor", fault.factor, 0, 1e6);
+    keys.visit_site("site", fault.load_site);
+    keys.visit_number("ramp_s", fault.ramp, 0, kMaxSeconds);
   }
 }
 

@@ -17,12 +17,15 @@ namespace fleetbrain::sim {
 namespace {
 
 constexpr std::size_t kMaxSiteCount = 1000;
+constexpr std::size_t kMaxZoneCount = 1000;
 
 // Overwrites each visited value whose key is present in the table.
 class KeyReader {
  public:
   KeyReader(const TomlTable& table, const Scenario& scenario)
       : table_(table), scenario_(scenario) {}
+
+  [[nodiscard]] bool has_zones() const { return !scenario_.zones.empty(); }
 
   KeyReader& require_key(std::string_view key) {
     table_.require_keys({key});
@@ -64,6 +67,14 @@ class KeyReader {
   }
   void visit_site(std::string_view key, std::uint32_t& site) {
     store_result(key, find_site(scenario_, table_.get_string(key)), site);
+  }
+  void visit_site(std::string_view key, std::optional<std::uint32_t>& site) {
+    if (table_.has_key(key)) {
+      visit_site(key, site.emplace());
+    }
+  }
+  void visit_zone(std::string_view key, std::uint32_t& zone) {
+    store_result(key, find_zone(scenario_, table_.get_string(key)), zone);
   }
   void visit_target(std::string_view key, FaultTarget& target) {
     store_result(key, parse_target(scenario_, table_.get_string(key)), target);
@@ -120,6 +131,57 @@ void apply_wifi_model(const TomlTable& table, WifiSettings& wifi) {
   restrict_key(kContention, "slow_station_fraction", &WifiSettings::slow_station_fraction);
 }
 
+// `is_duplicate` says whether an earlier `kind` has the same name.
+void check_name(const TomlTable& table, std::string_view kind, const std::string& name,
+                bool is_duplicate) {
+  if (!is_valid_name(name)) {
+    table.report_error("name", fmt::format("'{}' is not 1 to {} letters, digits, '_' or '-'", name,
+                                           kMaxNameLength));
+  } else if (is_duplicate) {
+    table.report_error("name", fmt::format("a second {} is named '{}'", kind, name));
+  }
+}
+
+void read_zones(const TomlTable& root, Scenario& scenario) {
+  const std::vector<TomlTable> tables = root.get_tables("zones");
+  if (tables.empty()) {
+    return;
+  }
+  if (tables.size() > kMaxZoneCount) {
+    root.report_error("zones", fmt::format("expected at most {} [[zones]] tables, found {}",
+                                           kMaxZoneCount, tables.size()));
+    return;
+  }
+  BrainSettings& brains = scenario.brains;
+  brains.count = brains.rack_count = 0;
+  for (const TomlTable& table : tables) {
+    ZoneSettings zone;
+    read_keys(table, scenario, zone);
+    check_name(table, "zone", zone.name, static_cast<bool>(find_zone(scenario, zone.name)));
+    if (zone.is_autoscaled() && !zone.is_ephemeral) {
+      table.report_error("max_brains", "needs is_ephemeral = true");
+    }
+    // Further brains can fill the other racks of an ephemeral zone.
+    if (!zone.is_ephemeral && zone.brain_count == 0) {
+      table.report_error("brains", "0 needs is_ephemeral = true");
+    } else if (!zone.is_ephemeral) {
+      apply_limit(table, "racks", zone.rack_count, "brains", zone.brain_count);
+    }
+    brains.count += zone.brain_count;
+    brains.rack_count += zone.rack_count;
+    scenario.zones.push_back(zone);
+  }
+  if (brains.count > kMaxBrainCount) {
+    root.report_error("zones", fmt::format("expected at most {} brains in all, found {}",
+                                           kMaxBrainCount, brains.count));
+  }
+  for (const std::string_view key : {"count", "racks"}) {
+    if (const TomlTable table = root.get_table("brains"); table.has_key(key)) {
+      table.report_error(key, "cannot be combined with [[zones]], which have their own");
+    }
+  }
+}
+
 void read_settings(const TomlTable& root, Scenario& scenario) {
   read_keys(root, scenario, scenario);
   visit_tables(scenario, [&](std::string_view name, auto& settings) {
@@ -128,7 +190,12 @@ void read_settings(const TomlTable& root, Scenario& scenario) {
   apply_wifi_model(root.get_table("wifi"), scenario.wifi);
   BrainSettings& brains = scenario.brains;
   apply_limit(root.get_table("brains"), "replicas", brains.replica_count, "count", brains.count);
-  apply_limit(root.get_table("brains"), "racks", brains.rack_count, "count", brains.count);
+  if (scenario.zones.empty()) {
+    apply_limit(root.get_table("brains"), "racks", brains.rack_count, "count", brains.count);
+  }
+  if (root.has_key("cellular")) {
+    read_keys(root.get_table("cellular"), scenario, scenario.cellular.emplace());
+  }
   ControlSettings& control = scenario.control;
   const TomlTable control_table = root.get_table("control");
   apply_limit(control_table, "min_rate_hz", control.min_rate_hz, "rate_hz", control.rate_hz);
@@ -146,11 +213,12 @@ void read_sites(const TomlTable& root, Scenario& scenario) {
   for (const TomlTable& table : tables) {
     SiteSettings site;
     read_keys(table, scenario, site);
-    if (!is_valid_name(site.name)) {
-      table.report_error("name", fmt::format("'{}' is not 1 to {} letters, digits, '_' or '-'",
-                                             site.name, kMaxNameLength));
-    } else if (find_site(scenario, site.name)) {
-      table.report_error("name", fmt::format("a second site is named '{}'", site.name));
+    check_name(table, "site", site.name, static_cast<bool>(find_site(scenario, site.name)));
+    if (scenario.zones.empty() && table.has_key("home_zone")) {
+      table.report_error("home_zone", "needs [[zones]]");
+    } else if (!scenario.zones.empty() && scenario.zones[site.home_zone].is_ephemeral) {
+      table.report_error("home_zone", fmt::format("'{}' is ephemeral, so it cannot hold a ledger",
+                                                  scenario.zones[site.home_zone].name));
     }
     scenario.sites.push_back(site);
   }
@@ -171,9 +239,10 @@ void validate_fault(const TomlTable& table, const Scenario& scenario, const Faul
   if (fault.target.kind == TargetKind::kRobots && fault.kind != kClockJump) {
     table.report_error("target", "robots:SITE is a target of clock_jump only");
   }
-  if (fault.kind == kMemberChange && fault.count > scenario.brains.count) {
-    table.report_error(
-        "count", fmt::format("{} exceeds the brain count, {}", fault.count, scenario.brains.count));
+  if (const IndexRange brains = get_zone_brains(scenario, scenario.sites[fault.site].home_zone);
+      fault.kind == kMemberChange && fault.count > brains.count) {
+    table.report_error("count",
+                       fmt::format("{} exceeds the brain count, {}", fault.count, brains.count));
   }
   if (is_kind(fault, kApOutage, kWifiDegrade) &&
       fault.access_point >= site_size.access_point_count) {
@@ -236,6 +305,7 @@ void read_expectations(const TomlTable& table, Scenario& scenario) {
 
 TomlCallback make_root_reader(Scenario& scenario) {
   return [&scenario](const TomlTable& root) {
+    read_zones(root, scenario);
     read_settings(root, scenario);
     read_sites(root, scenario);
     read_faults(root, scenario);

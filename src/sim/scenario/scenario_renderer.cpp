@@ -14,6 +14,8 @@ class KeyWriter {
  public:
   KeyWriter(std::string& output, const Scenario& scenario) : output_(output), scenario_(scenario) {}
 
+  [[nodiscard]] bool has_zones() const { return !scenario_.zones.empty(); }
+
   KeyWriter& require_key(std::string_view /*key*/) { return *this; }
 
   template <typename T>
@@ -38,8 +40,13 @@ class KeyWriter {
   void visit_keyword(std::string_view key, Enum value, const std::vector<std::string_view>& names) {
     visit_string(key, names[static_cast<std::size_t>(value)]);
   }
-  void visit_site(std::string_view key, std::uint32_t site) {
-    visit_string(key, scenario_.sites[site].name);
+  void visit_site(std::string_view key, std::optional<std::uint32_t> site) {
+    if (site) {
+      visit_string(key, scenario_.sites[*site].name);
+    }
+  }
+  void visit_zone(std::string_view key, std::uint32_t zone) {
+    visit_string(key, scenario_.zones[zone].name);
   }
   void visit_target(std::string_view key, const FaultTarget& target) {
     visit_string(key, format_target(scenario_, target));
@@ -66,6 +73,14 @@ std::string render_scenario(const Scenario& scenario) {
     output += fmt::format("\n[{}]\n", name);
     visit_keys(writer, settings);
   });
+  if (copy.cellular) {
+    output += "\n[cellular]\n";
+    visit_keys(writer, *copy.cellular);
+  }
+  for (ZoneSettings& zone : copy.zones) {
+    output += "\n[[zones]]\n";
+    visit_keys(writer, zone);
+  }
   for (SiteSettings& site : copy.sites) {
     output += "\n[[sites]]\n";
     visit_keys(writer, site);
@@ -87,7 +102,15 @@ std::string_view get_fault_name(FaultKind kind) {
 
 std::string describe_fault(const Scenario& scenario, const Fault& fault) {
   const std::string_view name = get_fault_name(fault.kind);
-  if (!has_site_key(fault)) {
+  if (has_zone_key(fault)) {
+    return fmt::format("{} {}", name, scenario.zones[fault.zone].name);
+  }
+  if (fault.kind == FaultKind::kLoadChange) {
+    return fmt::format("{} {}factor={}", name,
+                       fault.load_site ? scenario.sites[*fault.load_site].name + ' ' : "",
+                       fault.factor);
+  }
+  if (has_target_key(fault)) {
     return fmt::format("{} {}", name, format_target(scenario, fault.target));
   }
   const std::string& site = scenario.sites[fault.site].name;

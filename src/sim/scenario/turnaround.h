@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "sim/scenario/scenario.h"
+#include "sim/scenario/zones.h"
 
 namespace fleetbrain::sim {
 
@@ -12,10 +12,26 @@ inline Duration estimate_turnaround(const Scenario& scenario) {
   const SimulatedPolicyConfig& delay = scenario.policy.delay;
   const Duration batch_time = scale_duration(delay.get_mean_batch_time(scenario.policy.max_batch),
                                              std::exp(2 * delay.jitter_sigma));
-  const Duration wan_delay =
-      std::ranges::max(scenario.sites, {}, &SiteSettings::wan_delay).wan_delay;
-  return 2 * (wan_delay + scenario.wifi.base_delay + 3 * scenario.wifi.jitter) +
-         batch_time / scenario.brains.worker_count + batch_time;
+  Duration turnaround{};
+  const auto include_zone = [&](Duration wan_delay, std::uint32_t zone) {
+    turnaround =
+        std::max(turnaround, 2 * (wan_delay + scenario.wifi.base_delay + 3 * scenario.wifi.jitter) +
+                                 batch_time / get_worker_count(scenario, zone) + batch_time);
+  };
+  for (const SiteSettings& site : scenario.sites) {
+    include_zone(site.wan_delay, site.home_zone);
+  }
+  for (std::uint32_t zone = 0; zone < scenario.zones.size(); ++zone) {
+    if (!is_common_zone(scenario, zone)) {
+      continue;
+    }
+    for (const SiteSettings& site : scenario.sites) {
+      include_zone(site.wan_delay + scenario.zones[site.home_zone].wan.delay +
+                       scenario.zones[zone].wan.delay,
+                   zone);
+    }
+  }
+  return turnaround;
 }
 
 // The longest turnaround for which docs/guarantees.md promises P4.

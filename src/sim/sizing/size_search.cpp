@@ -129,6 +129,9 @@ Result<std::vector<SizeSearch>> size_scenario(Scenario scenario, const SizeTrial
     return Error{
         "the scenario has no [expect] limit to size for, such as max_avoidable_fallback_ppm"};
   }
+  if (!scenario.zones.empty()) {
+    return Error{"the search varies brains.count, which a scenario with [[zones]] does not have"};
+  }
   std::vector<SizeSearch> searches;
   if (scenario.wifi.has_limited_airtime()) {
     Result<SizeSearch> search = search_access_point_size(scenario, run_trial);

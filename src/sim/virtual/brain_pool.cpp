@@ -6,6 +6,7 @@
 
 #include "ledger/replica/offline.h"
 #include "sim/preload/preload.h"
+#include "sim/world/layout.h"
 #include "sim/world/random_streams.h"
 #include "support/common/check.h"
 
@@ -20,9 +21,10 @@ bool is_serving(const ReplicaStatus& replica) {
 
 }  // namespace
 
-BrainPool::BrainPool(VirtualContext& context, LedgerShard& ledger)
+BrainPool::BrainPool(VirtualContext& context, LedgerShard& ledger, HistoryWriter& history)
     : context_(context),
       ledger_(ledger),
+      history_(history),
       random_(make_random(context.scenario.seed, RandomStream::kClock, 0)),
       machines_(context.network.brain_queues.size()) {
   for (std::uint32_t machine = 0; machine < machines_.size(); ++machine) {
@@ -39,10 +41,41 @@ Result<> BrainPool::start_cluster() {
       RETURN_IF_ERROR(bootstrap_replica(ledger_.get_disk(brain_id.value), site, preload));
     }
   }
-  for (std::uint32_t brain = 0; brain < context_.scenario.brains.count; ++brain) {
+  const std::vector<BrainLocation> locations = list_initial_brains(context_.scenario);
+  for (std::uint32_t brain = 0; brain < locations.size(); ++brain) {
+    if (!is_listed_brain(context_.scenario, brain)) {
+      configure_joining(brain, locations[brain]);
+    }
     start_process(brain);
   }
   return {};
+}
+
+std::size_t BrainPool::count_used_shards() const {
+  return shards_.size() > context_.network.get_brain_limit()
+             ? shards_.size()
+             : context_.scenario.brains.count + ledger_.get_view().further_brains.size();
+}
+
+void BrainPool::add_brain(const BrainStartEvent& event) {
+  context_.write_trace(event.time,
+                       fmt::format("machine={} starts in zone={}", event.brain, event.zone));
+  ledger_.add_brain({event.zone, event.rack});
+  configure_joining(event.brain, {event.zone, event.rack});
+  start_times_[event.brain] = event.time + context_.scenario.zones[event.zone].start_delay;
+}
+
+void BrainPool::remove_brain(std::uint32_t brain, Duration notice) {
+  context_.write_trace(ledger_.get_time(), fmt::format("machine={} is removed", brain));
+  held_brains_.insert(brain);
+  start_times_.erase(brain);
+  drains_.try_emplace(brain);
+  if (notice == 0s || ledger_.find_process(brain) == nullptr) {
+    kill_process(brain, DiskState::kKeep);
+  } else {
+    Duration& kill_time = kill_times_.try_emplace(brain, Duration::max()).first->second;
+    kill_time = std::min(kill_time, ledger_.get_time() + notice);
+  }
 }
 
 void BrainPool::save_stale_images() {
@@ -62,6 +95,9 @@ void BrainPool::start_fault(std::uint32_t fault_index, const std::vector<std::ui
   if (fault.kind == FaultKind::kPartition) {
     ledger_.get_partitions().add_partition(fault_index, fault, brains);
   }
+  for (WanEmulator* wan : ledger_.list_wans()) {
+    wan->start_fault(fault);
+  }
   for (const std::uint32_t brain : brains) {
     switch (fault.kind) {
       case FaultKind::kBrainPause:
@@ -74,6 +110,9 @@ void BrainPool::start_fault(std::uint32_t fault_index, const std::vector<std::ui
         break;
       case FaultKind::kBrainDrain:
         drains_.try_emplace(brain);
+        break;
+      case FaultKind::kBrainPreempt:
+        remove_brain(brain, fault.notice);
         break;
       case FaultKind::kClockJump:
         ledger_.step_wall_clock(brain, fault.offset);
@@ -111,6 +150,9 @@ bool BrainPool::end_fault(std::uint32_t fault_index) {
   end_pause(fault_index);
   active_faults_.erase(fault_index);
   ledger_.get_partitions().remove_partition(fault_index);
+  for (WanEmulator* wan : ledger_.list_wans()) {
+    wan->end_fault(context_.scenario.faults[fault_index]);
+  }
   for (const std::uint32_t brain : brains) {
     update_conditions(brain);
     if (kind == FaultKind::kBrainClone) {
@@ -123,6 +165,23 @@ bool BrainPool::end_fault(std::uint32_t fault_index) {
 }
 
 void BrainPool::poll_processes() {
+  const auto take_due_brains = [this](std::map<std::uint32_t, Duration>& times) {
+    std::vector<std::uint32_t> brains;
+    for (auto entry = times.begin(); entry != times.end();) {
+      if (entry->second <= ledger_.get_time()) {
+        brains.push_back(times.extract(entry++).key());
+      } else {
+        ++entry;
+      }
+    }
+    return brains;
+  };
+  for (const std::uint32_t brain : take_due_brains(start_times_)) {
+    start_process(brain);
+  }
+  for (const std::uint32_t brain : take_due_brains(kill_times_)) {
+    kill_process(brain, DiskState::kKeep);
+  }
   for (auto entry = drains_.begin(); entry != drains_.end();) {
     auto& [brain, drain] = *entry++;
     if (advance_drain(brain, drain)) {
@@ -186,12 +245,21 @@ std::string BrainPool::describe_unrecovered_replica() {
   return {};
 }
 
+void BrainPool::configure_joining(std::uint32_t brain, const BrainLocation& location) {
+  ledger_.edit_config(brain, [&](ClusterConfig& config) {
+    config.joined_brain = make_brain_config(context_.scenario, brain, location);
+    config.joined_brain->robot_endpoint = make_virtual_endpoint(brain, kBrainPort);
+  });
+}
+
 void BrainPool::start_process(std::uint32_t machine) {
   const Duration now = ledger_.get_time();
   const BrainClock clock{draw_boot_clock(context_.scenario, now, random_)};
   const std::uint32_t start_count = ++machines_[machine].start_count;
   ledger_.start_process(machine, start_count, clock);
-  shards_[machine].start_process(now, start_count, clock);
+  const auto& config = ledger_.get_config(ledger_.get_brain(machine));
+  shards_[machine].start_process(now, start_count, clock,
+                                 config->joined_brain ? config : context_.config);
 }
 
 void BrainPool::restart_unless_held(std::uint32_t brain) {
@@ -212,7 +280,10 @@ void BrainPool::stop_process(std::uint32_t machine) {
   shards_[machine].stop_process();
   ledger_.stop_process(machine);
   machines_[machine].pause_faults.clear();
-  drains_.erase(machine);
+  kill_times_.erase(machine);
+  if (drains_.erase(machine) > 0) {
+    history_.record_event(BrainExitEvent{ledger_.get_time(), machine});
+  }
 }
 
 void BrainPool::kill_process(std::uint32_t brain, DiskState disk_state) {
@@ -235,7 +306,7 @@ void BrainPool::start_clone(std::uint32_t fault_index, std::uint32_t brain) {
   if (!tolerates_disk_loss(brain) || !clone_faults_.emplace(brain, fault_index).second) {
     return;
   }
-  const std::uint32_t clone = brain + context_.scenario.brains.count;
+  const std::uint32_t clone = brain + context_.network.get_brain_limit();
   damaged_brains_.insert(brain);
   ledger_.get_disk(clone).restore_image(ledger_.get_disk(brain).copy_durable_image());
   context_.network.has_clone[brain] = true;
@@ -248,7 +319,7 @@ void BrainPool::stop_clone(std::uint32_t fault_index, std::uint32_t brain) {
     return;
   }
   clone_faults_.erase(entry);
-  const std::uint32_t clone = brain + context_.scenario.brains.count;
+  const std::uint32_t clone = brain + context_.network.get_brain_limit();
   stop_process(clone);
   context_.network.has_clone[brain] = false;
   ledger_.get_auditor().add_lost_image(brain, ledger_.get_disk(clone).copy_durable_image());

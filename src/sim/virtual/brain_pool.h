@@ -18,11 +18,17 @@ namespace fleetbrain::sim {
 // BrainShard and a LedgerProcess. Called between windows, except for BrainShard::run_window.
 class BrainPool {
  public:
-  BrainPool(VirtualContext& context, LedgerShard& ledger);
+  BrainPool(VirtualContext& context, LedgerShard& ledger, HistoryWriter& history);
 
   // Bootstraps every site's replicas and starts every brain.
   Result<> start_cluster();
   std::deque<BrainShard>& get_shards() { return shards_; }
+  // The later shards have never had a process.
+  [[nodiscard]] std::size_t count_used_shards() const;
+  // Starts the further brain's process after its zone's start delay.
+  void add_brain(const BrainStartEvent& event);
+  // Sends SIGTERM, and SIGKILL after `notice`. The brain never returns.
+  void remove_brain(std::uint32_t brain, Duration notice);
   // Keeps the disks' content for DiskState::kStale.
   void save_stale_images();
 
@@ -31,7 +37,8 @@ class BrainPool {
   void end_pause(std::uint32_t fault_index);
   // Returns false, and does nothing, while a brain that is to restart is still draining.
   [[nodiscard]] bool end_fault(std::uint32_t fault_index);
-  // Call it after each window. Advances drains, and notes which brains have recovered their disks.
+  // Call it after each window. Advances starts and drains, and notes which brains have recovered
+  // their disks.
   void poll_processes();
 
   // Kills the brains, and keeps any fault from restarting them until they are released.
@@ -53,6 +60,7 @@ class BrainPool {
   // Empty until the process, which may be paused, has handled the signal.
   using Drain = std::optional<ShutdownSequence>;
 
+  void configure_joining(std::uint32_t brain, const BrainLocation& location);
   void start_process(std::uint32_t machine);
   void restart_unless_held(std::uint32_t brain);
   [[nodiscard]] bool has_active_fault(std::uint32_t brain, FaultKind kind) const;
@@ -69,6 +77,7 @@ class BrainPool {
 
   VirtualContext& context_;
   LedgerShard& ledger_;
+  HistoryWriter& history_;
   Random random_;
   std::deque<BrainShard> shards_;
   std::vector<Machine> machines_;
@@ -77,6 +86,8 @@ class BrainPool {
   std::map<std::uint32_t, std::uint32_t> clone_faults_;                // By brain.
   std::set<std::uint32_t> damaged_brains_;  // They lost a disk, and have not recovered since.
   std::multiset<std::uint32_t> held_brains_;
+  std::map<std::uint32_t, Duration> start_times_;  // By brain, until they come.
+  std::map<std::uint32_t, Duration> kill_times_;   // The same.
 };
 
 }  // namespace fleetbrain::sim

@@ -23,12 +23,7 @@ BrainShard::BrainShard(VirtualContext& context, std::uint32_t machine)
     : context_(context),
       machine_(machine),
       queue_(context.network.brain_queues[machine]),
-      random_(make_random(context.scenario.seed, RandomStream::kBrain, machine)),
-      worker_results_(context.scenario.brains.worker_count, std::vector<Trajectory>{}),
-      worker_batches_(worker_results_.size()),
-      effect_delays_(worker_results_.size()),
-      completion_times_(worker_results_.size(), Duration::max()),
-      failure_indices_(worker_results_.size()) {}
+      random_(make_random(context.scenario.seed, RandomStream::kBrain, machine)) {}
 
 void BrainShard::run_window() {
   queue_.collect_posted_events();
@@ -51,12 +46,19 @@ void BrainShard::run_window() {
   }
 }
 
-void BrainShard::start_process(Duration now, std::uint32_t start_count, const BrainClock& clock) {
+void BrainShard::start_process(Duration now, std::uint32_t start_count, const BrainClock& clock,
+                               const std::shared_ptr<const ClusterConfig>& config) {
+  const BrainId brain_id{context_.network.get_brain(machine_)};
+  const std::size_t worker_count = config->find_brain(brain_id)->worker_count;
+  worker_results_.resize(worker_count, std::vector<Trajectory>{});
+  worker_batches_.resize(worker_count);
+  effect_delays_.resize(worker_count);
+  completion_times_.resize(worker_count, Duration::max());
+  failure_indices_.resize(worker_count);
   now_ = now;
   clock_ = clock;
   start_count_ = start_count;
-  core_.emplace(clock_.to_brain_time(now), context_.config,
-                BrainId{machine_ % context_.scenario.brains.count}, context_.cluster_secret,
+  core_.emplace(clock_.to_brain_time(now), config, brain_id, context_.cluster_secret,
                 derive_random_seed("brain"), static_cast<BrainEnvironment&>(*this));
   for (std::size_t worker = 0; worker < worker_results_.size(); ++worker) {
     core_->handle_worker_ready(clock_.to_brain_time(now), worker);
@@ -115,7 +117,7 @@ void BrainShard::send_datagram(const Endpoint& destination, std::string_view pac
     const RobotAddress& address = network.robot_addresses[robot];
     network.robot_queues[address.shard].post_event(
         now_, {machine_, next_serial_++},
-        {RobotEvent::Kind::kLinkEntry, address.arm_index, machine_ % context_.scenario.brains.count,
+        {RobotEvent::Kind::kLinkEntry, address.arm_index, context_.network.get_brain(machine_),
          std::string(packet)});
   }
 }
@@ -131,7 +133,7 @@ void BrainShard::start_batch(std::size_t worker_index, std::vector<PolicyInput> 
     failure_indices_[worker_index] = worker_failures_.size();
     worker_failures_.push_back(
         {.time = now_,
-         .brain = machine_ % context_.scenario.brains.count,
+         .brain = context_.network.get_brain(machine_),
          .robots = find_robot_indices(context_.scenario, batch.failing_robots)});
   }
   schedule_completion(worker_index,

@@ -20,7 +20,8 @@ class BrainShard final : private BrainEnvironment {
 
   void run_window();
 
-  void start_process(Duration now, std::uint32_t start_count, const BrainClock& clock);
+  void start_process(Duration now, std::uint32_t start_count, const BrainClock& clock,
+                     const std::shared_ptr<const ClusterConfig>& config);
   void stop_process();
   void set_paused(Duration now, bool is_paused);
   // The factor is a speed, so it also applies to the remainder of the running batches.

@@ -38,7 +38,8 @@ ProcedureStep request_access_change(OperatorContext& context, const RobotLocatio
 // The CLI records a confirmed change with the secrets, which the operator copies to every brain.
 void distribute_revocation(OperatorContext& context, SiteId site_id,
                            const KeyRevocation& revocation) {
-  for (std::uint32_t brain = 0; brain < context.scenario.brains.count; ++brain) {
+  for (std::uint32_t brain = 0; brain < context.ledger.get_context().network.get_brain_limit();
+       ++brain) {
     context.ledger.get_revocations(brain, site_id).insert(revocation);
   }
 }

@@ -88,8 +88,10 @@ Result<BrainList> LedgerProcedures::choose_stopped_brains(const Fault& fault) {
 }
 
 Procedure LedgerProcedures::plan_member_change(std::size_t member_count) {
-  BrainList brains(context_.scenario.brains.count);
-  std::iota(brains.begin(), brains.end(), 0);
+  const IndexRange home =
+      get_zone_brains(context_.scenario, context_.scenario.sites[site_].home_zone);
+  BrainList brains(home.count);
+  std::iota(brains.begin(), brains.end(), home.first);
   const BrainList target_members = draw_brains(std::move(brains), member_count);
   context_.ledger.set_members(site_, unite_brains(get_members(), target_members),
                               std::min(get_members().size(), member_count));
@@ -363,7 +365,8 @@ ProcedureStep LedgerProcedures::publish_members() {
 }
 
 void LedgerProcedures::configure_replicas(const BrainList& members) {
-  for (std::uint32_t brain = 0; brain < context_.scenario.brains.count; ++brain) {
+  for (std::uint32_t brain = 0; brain < context_.ledger.get_context().network.get_brain_limit();
+       ++brain) {
     context_.ledger.edit_config(brain, [&](ClusterConfig& config) {
       config.sites[site_].replicas.clear();
       for (const std::uint32_t member : members) {

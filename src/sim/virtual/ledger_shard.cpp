@@ -20,14 +20,16 @@ LedgerShard::LedgerShard(VirtualContext& context, HistoryWriter& history)
     : context_(context),
       history_(history),
       machines_(context.network.brain_queues.size()),
-      view_{std::vector<bool>(context.scenario.brains.count), get_replica_indices(*context.config),
+      view_{std::vector<bool>(context.network.get_brain_limit()),
+            get_replica_indices(*context.config),
             std::vector<std::optional<std::uint32_t>>(context.scenario.sites.size())},
       leader_terms_(context.scenario.sites.size()),
       min_voter_counts_(context.scenario.sites.size()),
-      configs_(context.scenario.brains.count, context.config),
+      configs_(context.network.get_brain_limit(), context.config),
       records_commit_times_(std::ranges::any_of(context.scenario.faults, is_ledger_reset)) {
   for (std::size_t lane = 0; lane < context.network.ledger_queues.size(); ++lane) {
-    lanes_.push_back({make_random(context.scenario.seed, RandomStream::kPeerNetwork, 2 * lane)});
+    lanes_.push_back({make_random(context.scenario.seed, RandomStream::kPeerNetwork, 2 * lane),
+                      WanEmulator(context.scenario)});
   }
   for (std::uint32_t machine = 0; machine < machines_.size(); ++machine) {
     machines_[machine].disk = std::make_unique<MemoryDisk>(
@@ -114,7 +116,7 @@ void LedgerShard::edit_config(std::uint32_t brain,
   edit(*config);
   configs_[brain] = std::move(config);
   for (std::uint32_t machine = brain; machine < machines_.size();
-       machine += context_.scenario.brains.count) {
+       machine += context_.network.get_brain_limit()) {
     dispatch_event({machine, 0, &LedgerProcess::reload_config});
   }
 }
@@ -124,6 +126,18 @@ void LedgerShard::set_members(std::uint32_t site, std::vector<std::uint32_t> mem
   history_.record_event(ReplicasEvent{get_time(), site, members});
   view_.members[site] = std::move(members);
   min_voter_counts_[site] = min_voter_count;
+}
+
+void LedgerShard::add_brain(const BrainLocation& location) {
+  view_.further_brains.push_back(location);
+}
+
+std::vector<WanEmulator*> LedgerShard::list_wans() {
+  std::vector<WanEmulator*> wans;
+  for (Lane& lane : lanes_) {
+    wans.push_back(&lane.wan);
+  }
+  return wans;
 }
 
 void LedgerShard::share_records(SiteId site_id) {
@@ -167,16 +181,17 @@ void LedgerShard::send_peer_message(std::uint32_t machine, std::uint32_t receive
                                     proto::PeerMessage message) {
   Random& random = get_lane(machine).random;
   const VirtualSettings& settings = context_.scenario.virtual_time;
-  if (partitions_.blocks_peer_message(get_brain(machine), receiver) ||
-      (context_.injects_errors && random.draw_bernoulli(settings.peer_loss))) {
+  const std::optional<Duration> wan_delay =
+      cross_wan(machine, receiver, context_.scenario.zones.empty() ? 0 : message.ByteSizeLong());
+  if (!wan_delay || (context_.injects_errors && random.draw_bernoulli(settings.peer_loss))) {
     return;
   }
   const auto receiver_machines = context_.network.route_to_brain(receiver, random);
   if (receiver_machines.size() > 1 ||
       (context_.injects_errors && random.draw_bernoulli(settings.peer_duplicate))) {
-    deliver_peer_message(machine, receiver_machines.back(), message);
+    deliver_peer_message(machine, receiver_machines.back(), *wan_delay, message);
   }
-  deliver_peer_message(machine, receiver_machines.front(), std::move(message));
+  deliver_peer_message(machine, receiver_machines.front(), *wan_delay, std::move(message));
 }
 
 // With several lanes, the other disks can be read only at the end of the step.
@@ -265,12 +280,12 @@ void LedgerShard::schedule_sync(std::uint32_t machine, Duration delay, SiteId si
 }
 
 void LedgerShard::deliver_peer_message(std::uint32_t machine, std::uint32_t receiver_machine,
-                                       proto::PeerMessage message) {
+                                       Duration wan_delay, proto::PeerMessage message) {
   auto deliver = [sender_id = BrainId{get_brain(machine)},
                   message = std::move(message)](LedgerProcess& process) mutable {
     process.get_node().handle_peer_message(process.get_time(), sender_id, std::move(message));
   };
-  schedule_event(machine, draw_peer_delay(machine),
+  schedule_event(machine, wan_delay + draw_peer_delay(machine),
                  {receiver_machine, 0, std::move(deliver), [this, machine, receiver_machine] {
                     report_disconnect(receiver_machine, machine);
                   }});
@@ -278,14 +293,28 @@ void LedgerShard::deliver_peer_message(std::uint32_t machine, std::uint32_t rece
 
 void LedgerShard::report_disconnect(std::uint32_t stopped_machine, std::uint32_t peer_machine) {
   const std::uint32_t stopped_brain = get_brain(stopped_machine);
-  if (context_.scenario.virtual_time.reports_disconnects &&
-      get_brain(peer_machine) != stopped_brain &&
-      !partitions_.blocks_peer_message(stopped_brain, get_brain(peer_machine))) {
+  if (!context_.scenario.virtual_time.reports_disconnects ||
+      get_brain(peer_machine) == stopped_brain) {
+    return;
+  }
+  if (const std::optional<Duration> wan_delay =
+          cross_wan(stopped_machine, get_brain(peer_machine), 0)) {
     const auto deliver = [stopped_brain](LedgerProcess& process) {
       process.get_node().handle_peer_disconnect(process.get_time(), BrainId{stopped_brain});
     };
-    schedule_event(stopped_machine, draw_peer_delay(stopped_machine), {peer_machine, 0, deliver});
+    schedule_event(stopped_machine, *wan_delay + draw_peer_delay(stopped_machine),
+                   {peer_machine, 0, deliver});
   }
+}
+
+std::optional<Duration> LedgerShard::cross_wan(std::uint32_t machine, std::uint32_t receiver,
+                                               std::size_t byte_count) {
+  if (partitions_.blocks_peer_message(get_brain(machine), receiver)) {
+    return std::nullopt;
+  }
+  Lane& lane = get_lane(machine);
+  return lane.wan.forward_message(lane.now, lane.wan.get_zone(get_brain(machine)),
+                                  lane.wan.get_zone(receiver), byte_count, lane.random);
 }
 
 Duration LedgerShard::draw_peer_delay(std::uint32_t machine) {

@@ -15,6 +15,7 @@
 #include "sim/virtual/thread_pool.h"
 #include "sim/world/fault_plan.h"
 #include "sim/world/partition_set.h"
+#include "sim/world/wan_emulator.h"
 
 namespace fleetbrain::sim {
 
@@ -47,6 +48,9 @@ class LedgerShard {
   }
   // The site's replicas are stopped, and will continue with terms of `generation`.
   void reinstate_generation(std::uint32_t site, std::uint32_t generation);
+  // Registers the further brain with the next index.
+  void add_brain(const BrainLocation& location);
+  std::vector<WanEmulator*> list_wans();
   PartitionSet& get_partitions() { return partitions_; }
   CommitAuditor& get_auditor() { return auditor_; }
   // nullptr if the machine runs none.
@@ -61,7 +65,7 @@ class LedgerShard {
   }
   [[nodiscard]] WallTime get_wall_time(std::uint32_t machine) const;
   [[nodiscard]] std::uint32_t get_brain(std::uint32_t machine) const {
-    return machine % context_.scenario.brains.count;
+    return context_.network.get_brain(machine);
   }
   [[nodiscard]] const std::shared_ptr<const ClusterConfig>& get_config(std::uint32_t brain) const {
     return configs_[brain];
@@ -104,6 +108,7 @@ class LedgerShard {
 
   struct alignas(64) Lane {
     Random random;
+    WanEmulator wan;
     Duration now{};
     std::uint64_t next_serial = 0;
     std::vector<std::pair<std::uint32_t, CommitEvent>> commits;  // By machine; not yet audited.
@@ -118,9 +123,12 @@ class LedgerShard {
   void dispatch_event(LedgerEvent event);
   void schedule_sync(std::uint32_t machine, Duration delay, SiteId site_id, SyncId sync_id);
   void deliver_peer_message(std::uint32_t machine, std::uint32_t receiver_machine,
-                            proto::PeerMessage message);
+                            Duration wan_delay, proto::PeerMessage message);
   void report_disconnect(std::uint32_t stopped_machine, std::uint32_t peer_machine);
   Duration draw_peer_delay(std::uint32_t machine);
+  // Absent if a partition or the WAN drops the message.
+  std::optional<Duration> cross_wan(std::uint32_t machine, std::uint32_t receiver,
+                                    std::size_t byte_count);
 
   VirtualContext& context_;
   HistoryWriter& history_;

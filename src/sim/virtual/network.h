@@ -21,7 +21,7 @@
 // any delay, while one for a chunk service takes effect in the next window at the earliest. No
 // window is longer than the shortest uplink delay, so that restriction delays no packet.
 //
-// Machine i runs brain i, and machine brain_count + i runs its clone.
+// Machine i runs brain i, and machine get_brain_limit() + i runs its clone.
 namespace fleetbrain::sim {
 
 struct BrainEvent {
@@ -60,13 +60,21 @@ struct RobotAddress {
 
 // During a window only the queues change.
 struct Network {
+  // Above the index of every initial and further brain.
+  [[nodiscard]] std::uint32_t get_brain_limit() const {
+    return static_cast<std::uint32_t>(has_clone.size());
+  }
+  [[nodiscard]] std::uint32_t get_brain(std::uint32_t machine) const {
+    return machine % get_brain_limit();
+  }
+
   // Returns the machines that receive one message to `brain`: either copy of it, or both.
   boost::container::static_vector<std::uint32_t, 2> route_to_brain(std::uint32_t brain,
                                                                    Random& random) const {
     if (!has_clone[brain]) {
       return {brain};
     }
-    const auto clone = static_cast<std::uint32_t>(brain + has_clone.size());
+    const std::uint32_t clone = brain + get_brain_limit();
     const std::uint64_t choice = random.draw_index(3);
     if (choice == 0) {
       return {brain, clone};

@@ -20,8 +20,8 @@ std::shared_ptr<PendingRequest> send_request(OperatorContext& context, std::uint
                                              const OperatorRequest& request) {
   auto pending =
       std::make_shared<PendingRequest>(PendingRequest{request, context.get_time() + kHttpTimeout});
-  const auto brain =
-      static_cast<std::uint32_t>(context.random.draw_index(context.scenario.brains.count));
+  const IndexRange home = get_zone_brains(context.scenario, context.scenario.sites[site].home_zone);
+  const auto brain = static_cast<std::uint32_t>(home.first + context.random.draw_index(home.count));
   send_api_request(context.ledger, context.random, brain,
                    {request.body.is_null() ? "GET" : "POST",
                     "/v1/sites/" + context.scenario.sites[site].name + request.path,

@@ -370,7 +370,7 @@ void RobotShard::tamper_with_packet(const Arm& arm, LinkDirection direction, std
                                     std::string_view packet) {
   const VirtualSettings& settings = context_.scenario.virtual_time;
   if (auto replay = draw_replay(settings, packet, replay_random_)) {
-    replay->delay += links_.get_path_delay(arm.index);
+    replay->delay += links_.get_path_delay(arm.index, brain);
     inject_packet(arm, direction, brain, *std::move(replay), replay_random_);
   }
   if (auto forgery = draw_forgery(settings, packet, forgery_random_)) {

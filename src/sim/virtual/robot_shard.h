@@ -50,6 +50,7 @@ class RobotShard {
   // Covers the ticks that have run, in a scenario with resolves_doubts or retention_days.
   [[nodiscard]] const std::vector<MovedItem>& get_moved_items() const { return moved_items_; }
 
+  WanEmulator& get_wan() { return links_.get_wan(); }
   // Both accept every fault, and act on those of links and on brain_zombie.
   void start_fault(Duration now, std::uint32_t fault_index,
                    const std::vector<std::uint32_t>& brains);

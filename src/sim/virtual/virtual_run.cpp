@@ -54,10 +54,10 @@ void create_cluster(VirtualContext& context) {
   context.exceeds_cache = list_robots(scenario).size() > kMaxCachedRobotCount;
   const bool has_clones =
       std::ranges::count(scenario.faults, FaultKind::kBrainClone, &Fault::kind) > 0;
-  context.network.brain_queues.resize(scenario.brains.count * (has_clones ? 2 : 1));
+  context.network.brain_queues.resize(get_max_brain_count(scenario) * (has_clones ? 2 : 1));
   const bool is_large = scenario.brains.count >= kMinBrainCountForLanes;
   context.network.ledger_queues.resize(is_large ? kLedgerLaneCount : 1);
-  context.network.has_clone.resize(scenario.brains.count);
+  context.network.has_clone.resize(get_max_brain_count(scenario));
 }
 
 // Advances the shards window by window, and applies the phases and the faults in between.
@@ -70,11 +70,17 @@ class Simulation {
         fleet_(fleet),
         history_(history),
         ledger_(context, history),
-        brains_(context, ledger_),
+        brains_(context, ledger_, history),
+        pool_(scenario_),
         warehouse_(ledger_, history),
         operator_(ledger_, brains_, fleet, warehouse_, history),
         threads_(thread_count),
-        window_(std::clamp(get_min_link_delay(scenario_), kMinWindow, kMaxWindow)) {}
+        window_(std::clamp(get_min_link_delay(scenario_), kMinWindow, kMaxWindow)),
+        wans_(ledger_.list_wans()) {
+    for (RobotShard& shard : fleet.get_shards()) {
+      wans_.push_back(&shard.get_wan());
+    }
+  }
 
   Result<> run_phases() {
     RETURN_IF_ERROR(brains_.start_cluster());
@@ -112,6 +118,7 @@ class Simulation {
   void start_phase(Phase phase) {
     context_.write_trace(get_time(), fmt::format("phase={}", static_cast<int>(phase)));
     history_.record_event(PhaseEvent{get_time(), phase});
+    is_autoscaler_running_ = phase != Phase::kFinalRead;
     context_.injects_errors = phase == Phase::kMeasurement;
     if (phase == Phase::kMeasurement) {
       brains_.save_stale_images();
@@ -193,17 +200,48 @@ class Simulation {
     };
     while (get_time() < end_time) {
       apply_due_steps();
+      update_pool();
+      const Duration start_time = get_time();
       context_.network.window_end =
           std::min({get_time() + window_, end_time, steps_.empty() ? end_time : steps_.front().at});
-      threads_.run_loop(brains_.get_shards().size(), run_brain);
+      threads_.run_loop(brains_.count_used_shards(), run_brain);
       threads_.run_loop(fleet_.get_shards().size() + 1, run_ledger_or_robots);
       if (!has_one_lane) {
         ledger_.run_window(threads_);
+      }
+      if (has_limited_wan_) {
+        share_wan_queues(start_time);
       }
       brains_.poll_processes();
       for (const std::uint32_t fault_index : operator_.advance_procedures()) {
         end_fault(fault_index);
         min_drain_end_time_ = get_time() + kHttpTimeout;
+      }
+    }
+  }
+
+  void share_wan_queues(Duration window_start) {
+    for (WanEmulator* wan : wans_) {
+      wan_queues_.add_usage(window_start, wan->take_usage());
+    }
+    for (WanEmulator* wan : wans_) {
+      wan->raise_idle_times(wan_queues_.get_idle_times());
+    }
+  }
+
+  void update_pool() {
+    if (is_autoscaler_running_) {
+      warehouse_.read_demands(get_time(), pool_);
+    }
+    for (const Event& event : pool_.take_events()) {
+      history_.record_event(event);
+      if (const auto* start = std::get_if<BrainStartEvent>(&event)) {
+        brains_.add_brain(*start);
+        for (WanEmulator* wan : wans_) {
+          wan->add_brain(start->zone);
+        }
+      } else if (const auto* termination = std::get_if<BrainTerminationEvent>(&event)) {
+        brains_.remove_brain(termination->brain, kScaleDownNotice);
       }
     }
   }
@@ -286,6 +324,7 @@ class Simulation {
     history_.record_event(FaultStartEvent{get_time(), fault_index, *brains, robots});
     active_faults_.insert(fault_index);
     brains_.start_fault(fault_index, *brains);
+    pool_.start_fault(get_time(), fault, *brains);
     fleet_.start_fault(get_time(), fault_index, *brains);
     warehouse_.start_fault(get_time(), fault);
   }
@@ -298,6 +337,7 @@ class Simulation {
     context_.write_trace(get_time(), fmt::format("fault={} ends", fault_index));
     history_.record_event(FaultEndEvent{get_time(), fault_index});
     active_faults_.erase(fault_index);
+    pool_.end_fault(scenario_.faults[fault_index]);
     fleet_.end_fault(get_time(), fault_index);
   }
 
@@ -307,10 +347,15 @@ class Simulation {
   HistoryWriter& history_;
   LedgerShard ledger_;
   BrainPool brains_;
+  PoolController pool_;
   VirtualWarehouse warehouse_;
   VirtualOperator operator_;
   ThreadPool threads_;
   Duration window_;
+  std::vector<WanEmulator*> wans_;  // Of the ledger lanes and the robot shards.
+  SharedWanQueues wan_queues_;
+  bool has_limited_wan_ = has_limited_wan(scenario_);
+  bool is_autoscaler_running_ = false;
   // A restore can reopen tasks, so the warehouse must read the status again after a procedure.
   Duration min_drain_end_time_{};
   std::deque<FaultStep> steps_;  // Their times are on the run's timeline.
@@ -322,6 +367,7 @@ class Simulation {
 
 Result<> run_virtual(const Scenario& scenario, HistorySink& history, unsigned thread_count,
                      std::FILE* trace, const WifiCellFactory& cell_factory) {
+  RETURN_IF_ERROR(check_product_features(scenario));
   auto fault_robots = plan_fault_robots(scenario);
   RETURN_IF_ERROR(fault_robots);
   auto writer = history.open_writer("cluster");

@@ -7,7 +7,7 @@ namespace fleetbrain::sim {
 ApiCaller::ApiCaller(Options options, Random random, HttpTransport& transport)
     : options_(std::move(options)), random_(random), transport_(transport) {
   for (std::uint32_t& brain : brains_) {
-    brain = static_cast<std::uint32_t>(random_.draw_index(options_.brain_count));
+    brain = draw_brain();
   }
 }
 
@@ -31,7 +31,7 @@ void ApiCaller::handle_response(Duration now, std::uint64_t request_id,
   }
   const PendingCall& call = node.mapped();
   if (!response || response->status >= 500) {
-    brains_[call.brain_slot] = static_cast<std::uint32_t>(random_.draw_index(options_.brain_count));
+    brains_[call.brain_slot] = draw_brain();
   }
   const nlohmann::json body =
       response ? nlohmann::json::parse(response->body, nullptr, /*allow_exceptions=*/false)
@@ -44,6 +44,11 @@ void ApiCaller::handle_timeout(Duration now) {
   while (get_next_deadline() <= now) {
     handle_response(now, pending_calls_.begin()->first, std::nullopt);
   }
+}
+
+std::uint32_t ApiCaller::draw_brain() {
+  return options_.brains.first +
+         static_cast<std::uint32_t>(random_.draw_index(options_.brains.count));
 }
 
 Duration ApiCaller::get_next_deadline() const {

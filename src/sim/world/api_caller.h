@@ -8,6 +8,7 @@
 #include <optional>
 #include <string>
 
+#include "sim/scenario/zones.h"
 #include "support/common/random.h"
 #include "support/http/http_message.h"
 
@@ -44,7 +45,7 @@ class ApiCaller {
     std::uint32_t site = 0;
     std::string site_name;
     std::string token;
-    std::uint32_t brain_count = 0;
+    IndexRange brains;  // Those of the home zone.
   };
 
   ApiCaller(Options options, Random random, HttpTransport& transport);
@@ -62,6 +63,8 @@ class ApiCaller {
     std::size_t brain_slot;
     Callback callback;
   };
+
+  std::uint32_t draw_brain();
 
   Options options_;
   Random random_;

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <cmath>
 #include <tuple>
 
 #include "sim/scenario/scenario_file.h"
@@ -27,6 +28,9 @@ std::optional<Duration> get_fault_length(const Fault& fault) {
     case FaultKind::kBadTasks:
     case FaultKind::kTaskCancel:
     case FaultKind::kConfigChange:
+    case FaultKind::kBrainJoin:
+    case FaultKind::kBrainPreempt:
+    case FaultKind::kLoadChange:
       return std::nullopt;
     default:
       return is_ledger_procedure(fault) ? std::nullopt : std::optional(fault.duration);
@@ -40,7 +44,18 @@ bool draws_robots(const Fault& fault) {
 }
 
 bool is_drawn(const FaultTarget& target) {
-  return target.kind == TargetKind::kFollowers || target.kind == TargetKind::kRandom;
+  return target.kind == TargetKind::kFollowers || target.kind == TargetKind::kRandom ||
+         (target.kind == TargetKind::kZone && (target.count > 0 || target.percentage));
+}
+
+std::size_t get_target_count(const FaultTarget& target, std::size_t candidate_count) {
+  if (is_drawn(target) && target.kind != TargetKind::kZone) {
+    return target.count;
+  }
+  const std::size_t count = target.count > 0 ? target.count
+                                             : std::llround(target.percentage.value_or(100) / 100 *
+                                                            static_cast<double>(candidate_count));
+  return std::max<std::size_t>(std::min(count, candidate_count), 1);
 }
 
 Result<IndexList> draw_subset(const Scenario& scenario, std::uint32_t fault_index,
@@ -61,15 +76,15 @@ Result<IndexList> draw_subset(const Scenario& scenario, std::uint32_t fault_inde
   return candidates;
 }
 
-bool matches_target(const Scenario& scenario, const FaultTarget& target, const ClusterView& view,
-                    std::uint32_t brain) {
+bool matches_target(const FaultTarget& target, const ClusterView& view, std::uint32_t brain,
+                    const BrainLocation& location) {
   if (target.kind == TargetKind::kLeader) {
     return view.leaders[target.site] == brain;
   }
   if (target.kind == TargetKind::kFollowers && view.leaders[target.site] == brain) {
     return false;
   }
-  return may_target_brain(scenario, target, view.members, brain) &&
+  return may_target_brain(target, view.members, brain, location) &&
          (view.is_live[brain] || !is_drawn(target));
 }
 
@@ -128,16 +143,18 @@ Result<std::vector<IndexList>> plan_fault_robots(const Scenario& scenario) {
 }
 
 bool targets_brains(const Fault& fault) {
-  return !has_site_key(fault) && fault.target.kind != TargetKind::kRobots;
+  return has_target_key(fault) && fault.target.kind != TargetKind::kRobots;
 }
 
-bool may_target_brain(const Scenario& scenario, const FaultTarget& target,
-                      const std::vector<IndexList>& members, std::uint32_t brain) {
+bool may_target_brain(const FaultTarget& target, const std::vector<IndexList>& members,
+                      std::uint32_t brain, const BrainLocation& location) {
   switch (target.kind) {
     case TargetKind::kBrains:
       return brain >= target.first && brain <= target.last;
     case TargetKind::kRack:
-      return get_rack(scenario.brains, brain) == target.first;
+      return location.rack == target.first;
+    case TargetKind::kZone:
+      return location.zone == target.first;
     case TargetKind::kLeader:
     case TargetKind::kFollowers:
     case TargetKind::kReplicas:
@@ -153,15 +170,16 @@ bool may_target_brain(const Scenario& scenario, const FaultTarget& target,
 Result<IndexList> resolve_target(const Scenario& scenario, std::uint32_t fault_index,
                                  const ClusterView& view) {
   const Fault& fault = scenario.faults[fault_index];
+  std::vector<BrainLocation> locations = list_initial_brains(scenario);
+  locations.insert(locations.end(), view.further_brains.begin(), view.further_brains.end());
   IndexList candidates;
-  for (std::uint32_t brain = 0; brain < scenario.brains.count; ++brain) {
+  for (std::uint32_t brain = 0; brain < locations.size(); ++brain) {
     if ((view.is_live[brain] || fault.kind == FaultKind::kPartition) &&
-        matches_target(scenario, fault.target, view, brain)) {
+        matches_target(fault.target, view, brain, locations[brain])) {
       candidates.push_back(brain);
     }
   }
-  const std::size_t count =
-      is_drawn(fault.target) ? fault.target.count : std::max<std::size_t>(candidates.size(), 1);
+  const std::size_t count = get_target_count(fault.target, candidates.size());
   return draw_subset(scenario, fault_index, std::move(candidates), count);
 }
 

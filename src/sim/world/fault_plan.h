@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "fleetbrain/result.h"
-#include "sim/scenario/scenario.h"
+#include "sim/scenario/zones.h"
 
 namespace fleetbrain::sim {
 
@@ -32,14 +32,16 @@ bool targets_brains(const Fault& fault);
 
 // Whether `target` can resolve to `brain`, whichever brains lead and live by then. `members` holds
 // the brains of each site's replicas.
-bool may_target_brain(const Scenario& scenario, const FaultTarget& target,
-                      const std::vector<std::vector<std::uint32_t>>& members, std::uint32_t brain);
+bool may_target_brain(const FaultTarget& target,
+                      const std::vector<std::vector<std::uint32_t>>& members, std::uint32_t brain,
+                      const BrainLocation& location);
 
 // The cluster at the time when a fault fires.
 struct ClusterView {
   std::vector<bool> is_live;                          // Per brain: its process exists.
   std::vector<std::vector<std::uint32_t>> members;    // Per site.
   std::vector<std::optional<std::uint32_t>> leaders;  // Per site: the current or the last leader.
+  std::vector<BrainLocation> further_brains{};        // Those from Scenario::brains.count on.
 };
 
 // Returns the brains of a fault for which targets_brains holds, in ascending order. Only a

@@ -9,22 +9,38 @@
 
 namespace fleetbrain::sim {
 
+BrainConfig make_brain_config(const Scenario& scenario, std::uint32_t brain,
+                              const BrainLocation& location) {
+  return {.id = BrainId{brain},
+          .rack = location.rack,
+          .worker_count = get_worker_count(scenario, location.zone),
+          .zone = scenario.zones.empty() ? "" : scenario.zones[location.zone].name};
+}
+
 ClusterConfig make_cluster_config(const Scenario& scenario) {
   ClusterConfig config;
   config.control = static_cast<const ControlConfig&>(scenario.control);
   config.policy = {scenario.policy.max_batch, toy_arm::get_joints(), scenario.policy.delay,
                    scenario.policy.idle_mode};
-  for (std::uint32_t brain = 0; brain < scenario.brains.count; ++brain) {
-    config.brains.push_back(
-        {BrainId{brain}, get_rack(scenario.brains, brain), scenario.brains.worker_count});
+  const std::vector<BrainLocation> locations = list_initial_brains(scenario);
+  for (std::uint32_t brain = 0; brain < locations.size(); ++brain) {
+    if (is_listed_brain(scenario, brain)) {
+      config.brains.push_back(make_brain_config(scenario, brain, locations[brain]));
+    }
   }
-  const std::size_t replica_count = std::min(scenario.brains.replica_count, scenario.brains.count);
+  const std::vector<ZoneSettings> zones = list_zones(scenario);
   for (std::uint32_t site = 0; site < scenario.sites.size(); ++site) {
+    const SiteSettings& settings = scenario.sites[site];
+    const ZoneSettings& home = zones[settings.home_zone];
+    ClusterConfig home_config = config;
+    std::erase_if(home_config.brains,
+                  [&](const BrainConfig& brain) { return brain.zone != home.name; });
     // A TOML integer has 63 bits, and 0 is not a group id.
     const std::uint64_t group_id = make_random(scenario.seed, RandomStream::kGroupId, site)() >> 1;
-    config.sites.push_back({SiteId{site}, scenario.sites[site].name, group_id | 1,
-                            choose_replicas(config, replica_count),
-                            scenario.sites[site].robot_count});
+    config.sites.push_back(
+        {SiteId{site}, settings.name, group_id | 1,
+         choose_replicas(home_config, std::min(scenario.brains.replica_count, home.brain_count)),
+         settings.robot_count, home.name});
   }
   return config;
 }

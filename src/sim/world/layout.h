@@ -5,12 +5,17 @@
 
 #include "config/cluster_config.h"
 #include "robot/session/credentials.h"
-#include "sim/scenario/scenario.h"
+#include "sim/scenario/zones.h"
 
 // The cluster that a scenario describes. A BrainId, SiteId or RobotId equals the scenario's index.
 namespace fleetbrain::sim {
 
-// Places the replicas as `fleetbrain init` does. The caller sets the brains' endpoints.
+// Without endpoints.
+BrainConfig make_brain_config(const Scenario& scenario, std::uint32_t brain,
+                              const BrainLocation& location);
+
+// Lists the brains that are not ephemeral. Places the replicas as `fleetbrain init` does, within
+// each site's home zone. The caller sets the brains' endpoints.
 ClusterConfig make_cluster_config(const Scenario& scenario);
 
 // Returns the brains of each site's replicas.

@@ -8,8 +8,6 @@
 namespace fleetbrain::sim {
 namespace {
 
-constexpr std::size_t kHeaderBytes = 28;  // IPv4 and UDP.
-
 Duration draw_exponential_duration(Random& random, Duration mean) {
   return scale_duration(mean, random.draw_exponential(1));
 }
@@ -31,7 +29,8 @@ std::size_t LinkEmulator::add_link(Duration now, std::uint32_t robot,
                     .roaming_random = make_random(scenario_.seed, RandomStream::kRoaming, robot),
                     .gap_end = now,
                     .robot = robot,
-                    .station_index = cell != nullptr ? cell->add_station(location.robot_id) : 0});
+                    .station_index = cell != nullptr ? cell->add_station(location.robot_id) : 0,
+                    .zone = scenario_.sites[location.site].home_zone});
   schedule_gap(now, links_.back());
   return links_.size() - 1;
 }
@@ -39,23 +38,60 @@ std::size_t LinkEmulator::add_link(Duration now, std::uint32_t robot,
 bool LinkEmulator::transmit_packet(Duration now, std::size_t link_index, LinkDirection direction,
                                    std::uint32_t brain, std::size_t byte_count,
                                    ArrivalHandler handler) {
+  now_ = now;
+  Link& link = links_[link_index];
+  advance_gaps(now, link);
+  if (partitions_.blocks_robot_packet(brain, direction)) {
+    return false;
+  }
+  const std::uint32_t zone = wan_.get_zone(brain);
+  if (zone == link.zone) {
+    return transmit_locally(now, link_index, direction, byte_count, std::move(handler));
+  }
+  // A packet from a robot crosses the WAN after the Wi-Fi hop, and one to a robot before it.
+  std::optional<Duration> downlink_delay;
+  if (direction == LinkDirection::kDownlink) {
+    downlink_delay = wan_.forward_datagram(now, zone, link.zone, byte_count, link.packet_random);
+    if (!downlink_delay) {
+      return false;
+    }
+  }
+  auto add_wan_delays = [=, this, handler = std::move(handler)](const ArrivalTimes& times) {
+    Link& sender = links_[link_index];
+    ArrivalTimes delayed_times;
+    for (const Duration time : times) {
+      if (const std::optional<Duration> delay =
+              downlink_delay ? downlink_delay
+                             : wan_.forward_datagram(now_, sender.zone, zone, byte_count,
+                                                     sender.packet_random)) {
+        delayed_times.push_back(time + *delay);
+      }
+    }
+    if (!delayed_times.empty()) {
+      handler(delayed_times);
+    }
+  };
+  return transmit_locally(now, link_index, direction, byte_count, std::move(add_wan_delays));
+}
+
+bool LinkEmulator::transmit_locally(Duration now, std::size_t link_index, LinkDirection direction,
+                                    std::size_t byte_count, ArrivalHandler handler) {
   Link& link = links_[link_index];
   AccessPoint& access_point = *link.access_point;
   const WifiSettings& wifi = *access_point.wifi;
-  advance_gaps(now, link);
-  if (access_point.outage_count > 0 || now < link.gap_end || byte_count + kHeaderBytes > wifi.mtu ||
-      partitions_.blocks_robot_packet(brain, direction)) {
+  if (access_point.outage_count > 0 || now < link.gap_end ||
+      byte_count + kIpHeaderBytes > wifi.mtu) {
     return false;
   }
   if (direction == LinkDirection::kUplink && wifi.policer_mbit_s > 0 &&
-      !link.policer.admit_packet(now, byte_count + kHeaderBytes, wifi.policer_mbit_s,
+      !link.policer.admit_packet(now, byte_count + kIpHeaderBytes, wifi.policer_mbit_s,
                                  wifi.policer_burst_bytes)) {
     return false;
   }
   if (wifi.model == WifiModel::kContention) {
     access_point.cell->advance_time(now);
     access_point.cell->enqueue_packet(
-        link.station_index, direction, byte_count + kHeaderBytes,
+        link.station_index, direction, byte_count + kIpHeaderBytes,
         [this, link_index, handler = std::move(handler)](Duration time) {
           if (links_[link_index].access_point->outage_count == 0) {
             forward_packet(time, links_[link_index], handler);
@@ -77,6 +113,7 @@ bool LinkEmulator::transmit_packet(Duration now, std::size_t link_index, LinkDir
 }
 
 void LinkEmulator::advance_cells(Duration now) {
+  now_ = now;
   for (const auto& cell : cells_) {
     cell->advance_time(now);
   }
@@ -100,6 +137,7 @@ void LinkEmulator::start_fault(Duration now, std::uint32_t fault_index,
                                const std::vector<std::uint32_t>& brains) {
   advance_cells(now);
   const Fault& fault = scenario_.faults[fault_index];
+  wan_.start_fault(fault);
   if (fault.kind == FaultKind::kPartition) {
     partitions_.add_partition(fault_index, fault, brains);
   } else if (fault.kind == FaultKind::kApOutage) {
@@ -114,6 +152,7 @@ void LinkEmulator::start_fault(Duration now, std::uint32_t fault_index,
 void LinkEmulator::end_fault(Duration now, std::uint32_t fault_index) {
   advance_cells(now);
   const Fault& fault = scenario_.faults[fault_index];
+  wan_.end_fault(fault);
   if (fault.kind == FaultKind::kPartition) {
     partitions_.remove_partition(fault_index);
   } else if (fault.kind == FaultKind::kApOutage) {

@@ -10,6 +10,7 @@
 #include "sim/scenario/scenario.h"
 #include "sim/world/partition_set.h"
 #include "sim/world/token_bucket.h"
+#include "sim/world/wan_emulator.h"
 #include "sim/world/wifi_cell.h"
 #include "support/common/prefetch.h"
 #include "support/common/random.h"
@@ -39,7 +40,10 @@ class LinkEmulator {
  public:
   // `scenario` and `history` must outlive the emulator. `cell_factory` replaces ContentionCell.
   LinkEmulator(const Scenario& scenario, HistoryWriter& history, WifiCellFactory cell_factory = {})
-      : scenario_(scenario), history_(history), cell_factory_(std::move(cell_factory)) {}
+      : scenario_(scenario),
+        history_(history),
+        cell_factory_(std::move(cell_factory)),
+        wan_(scenario) {}
 
   // `robot` is the index in the history. Returns the link's index, which counts from 0.
   std::size_t add_link(Duration now, std::uint32_t robot, const RobotLocation& location);
@@ -53,14 +57,18 @@ class LinkEmulator {
   void advance_cells(Duration now);
 
   // The shortest one-way delay of a packet that enters the link now.
-  [[nodiscard]] Duration get_path_delay(std::size_t link_index) const {
-    return links_[link_index].wan_delay + links_[link_index].access_point->wifi->base_delay;
+  [[nodiscard]] Duration get_path_delay(std::size_t link_index, std::uint32_t brain) const {
+    const Link& link = links_[link_index];
+    return link.wan_delay + link.access_point->wifi->base_delay +
+           wan_.get_path_delay(link.zone, wan_.get_zone(brain)).value_or(0ns);
   }
+
+  WanEmulator& get_wan() { return wan_; }
 
   void prefetch_link(std::size_t link_index) const { prefetch_object(links_[link_index]); }
 
-  // Both accept every fault, and act on ap_outage, wifi_degrade and partition. `brains` is the
-  // resolved target. Of overlapping wifi_degrade faults, the one that started last applies.
+  // Both accept every fault, and act on those of Wi-Fi, of the WAN and on partitions. `brains` is
+  // the resolved target. Of overlapping wifi_degrade faults, the one that started last applies.
   void start_fault(Duration now, std::uint32_t fault_index,
                    const std::vector<std::uint32_t>& brains);
   void end_fault(Duration now, std::uint32_t fault_index);
@@ -88,10 +96,14 @@ class LinkEmulator {
     Duration next_gap_start;
     std::uint32_t robot;
     std::uint32_t station_index;  // In the access point's cell.
+    std::uint32_t zone;
     TokenBucket policer{};
   };
 
   AccessPoint& get_access_point(std::uint32_t site, std::uint32_t index);
+  // The part of transmit_packet from the robot to its home zone, or back.
+  bool transmit_locally(Duration now, std::size_t link_index, LinkDirection direction,
+                        std::size_t byte_count, ArrivalHandler handler);
   // Applies the loss, the duplication and the delays to a packet whose airtime ends at `time`.
   static bool forward_packet(Duration time, Link& link, const ArrivalHandler& handler);
   void select_wifi_settings(Duration now, AccessPoint& access_point);
@@ -105,6 +117,8 @@ class LinkEmulator {
   std::map<std::pair<std::uint32_t, std::uint32_t>, AccessPoint> access_points_;
   std::vector<Link> links_;
   PartitionSet partitions_;
+  WanEmulator wan_;
+  Duration now_{};  // Of the latest call that can run handlers.
 };
 
 // No packet of the scenario has a shorter one-way delay.

@@ -21,14 +21,23 @@ void TaskFeed::add_robots(std::uint32_t robot_count) {
   }
 }
 
-std::optional<Duration> TaskFeed::draw_interval() {
+// Draws arrivals at the highest rate to come, and thins them to the rate of their time.
+std::optional<Duration> TaskFeed::draw_interval(Duration previous_time) {
   constexpr double kMaxIntervalSeconds = 1e8;  // Keeps sums of times within a Duration.
   const double rate_hz =
       settings_.per_robot_hour * static_cast<double>(cumulative_weights_.size()) / 3600;
-  if (rate_hz <= 0) {
-    return std::nullopt;
+  for (Duration time = previous_time;;) {
+    const double max_factor = load_.get_max_factor(time);
+    if (rate_hz * max_factor <= 0) {
+      return std::nullopt;
+    }
+    time += from_seconds(
+        std::min(random_.draw_exponential(1 / (rate_hz * max_factor)), kMaxIntervalSeconds));
+    const double factor = load_.get_factor(time);
+    if (factor >= max_factor || random_.draw_bernoulli(factor / max_factor)) {
+      return time - previous_time;
+    }
   }
-  return from_seconds(std::min(random_.draw_exponential(1 / rate_hz), kMaxIntervalSeconds));
 }
 
 FeedTask TaskFeed::draw_task() {

@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "sim/scenario/scenario.h"
+#include "sim/scenario/load_profile.h"
 #include "support/common/random.h"
 
 namespace fleetbrain::sim {
@@ -23,12 +23,14 @@ class TaskFeed {
 
   // Joined robots raise the arrival rate, and take the next Zipf ranks.
   void add_robots(std::uint32_t robot_count);
-  // The time to the next arrival; std::nullopt if the rate is 0.
-  std::optional<Duration> draw_interval();
+  LoadProfile& get_load() { return load_; }
+  // The time from `previous_time` to the next arrival; std::nullopt if the rate stays 0.
+  std::optional<Duration> draw_interval(Duration previous_time);
   FeedTask draw_task();
 
  private:
   TaskSettings settings_;
+  LoadProfile load_;
   Random random_;
   std::vector<double> cumulative_weights_;  // Robot i has Zipf rank i + 1.
 };

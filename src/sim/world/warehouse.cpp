@@ -18,8 +18,19 @@ void Warehouse::start_phase(Duration now, Phase phase) {
 }
 
 void Warehouse::start_fault(Duration now, const Fault& fault) {
-  clients_[fault.site].start_fault(now, fault);
-  schedule_timeout(fault.site);
+  for (std::uint32_t site = 0; site < clients_.size(); ++site) {
+    if (site == fault.site || fault.kind == FaultKind::kLoadChange) {
+      clients_[site].start_fault(now, fault);
+      schedule_timeout(site);
+    }
+  }
+}
+
+void Warehouse::read_demands(Duration now, PoolController& pool) {
+  for (const std::uint32_t site : pool.poll_due_sites(now)) {
+    clients_[site].read_demand(now, pool);
+    schedule_timeout(site);
+  }
 }
 
 bool Warehouse::is_drained(Duration min_time) const {

@@ -14,6 +14,8 @@ class Warehouse : protected HttpTransport {
   void start_phase(Duration now, Phase phase);
   // Accepts every fault.
   void start_fault(Duration now, const Fault& fault);
+  // Makes those reads of the autoscaler that are due.
+  void read_demands(Duration now, PoolController& pool);
   [[nodiscard]] bool is_drained(Duration min_time = {}) const;
   [[nodiscard]] bool is_finished() const;
   // Ends the resubmission of all existing tasks. Returns false, and does nothing, while the outcome

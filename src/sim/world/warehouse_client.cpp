@@ -26,7 +26,8 @@ WarehouseClient::WarehouseClient(const Scenario& scenario, std::uint32_t site, s
     : site_(site),
       history_(history),
       feed_(scenario, site),
-      caller_({site, scenario.sites[site].name, std::move(token), scenario.brains.count},
+      caller_({site, scenario.sites[site].name, std::move(token),
+               get_zone_brains(scenario, scenario.sites[site].home_zone)},
               make_random(scenario.seed, RandomStream::kWarehouse, 2 * site), transport),
       submitter_(scenario, site, caller_, history),
       reader_(scenario, site, make_random(scenario.seed, RandomStream::kWarehouse, 2 * site + 1),
@@ -62,7 +63,22 @@ void WarehouseClient::start_fault(Duration now, const Fault& fault) {
   } else if (fault.site == site_ && fault.kind == FaultKind::kRobotJoin) {
     feed_.add_robots(fault.count);
     schedule_arrival(now);
+  } else if (feed_.get_load().apply_fault(now, fault, site_)) {
+    schedule_arrival(now);
   }
+}
+
+void WarehouseClient::read_demand(Duration now, PoolController& pool) {
+  caller_.call_api(now, "/status", {}, [this, &pool](const ApiReply& reply) {
+    if (reply.status != 200) {
+      return;
+    }
+    std::map<std::string, double> brain_counts;
+    for (const nlohmann::json& zone : reply.body.at("zones")) {
+      brain_counts[zone.at("name").get<std::string>()] = zone.at("desired_brains").get<double>();
+    }
+    pool.set_site_demand(reply.get_time(), site_, brain_counts);
+  });
 }
 
 void WarehouseClient::handle_response(Duration now, std::uint64_t request_id,
@@ -134,7 +150,7 @@ void WarehouseClient::add_task(Duration now, std::optional<TaskDefect> defect) {
 }
 
 void WarehouseClient::schedule_arrival(Duration previous_time) {
-  const auto interval = has_arrivals_ ? feed_.draw_interval() : std::nullopt;
+  const auto interval = has_arrivals_ ? feed_.draw_interval(previous_time) : std::nullopt;
   next_arrival_time_ = interval ? previous_time + *interval : Duration::max();
 }
 

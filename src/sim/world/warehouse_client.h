@@ -7,6 +7,7 @@
 
 #include "sim/world/api_caller.h"
 #include "sim/world/ledger_reader.h"
+#include "sim/world/pool_controller.h"
 #include "sim/world/task_feed.h"
 #include "sim/world/task_submitter.h"
 
@@ -14,7 +15,7 @@ namespace fleetbrain::sim {
 
 // The warehouse system of one site. It sees the cluster only through the HTTP API, and records
 // what it sends and gets back. Times are on the run's timeline. Performs no I/O; not thread-safe.
-// Requests are sent only from handle_timeout, so read get_next_deadline after every call.
+// Requests are sent from handle_timeout, so read get_next_deadline after every call.
 class WarehouseClient {
  public:
   // `scenario`, `transport` and `history` must outlive the client.
@@ -25,8 +26,11 @@ class WarehouseClient {
 
   // Tasks arrive from kWarmup until kDrain. Does not record the PhaseEvent.
   void start_phase(Duration now, Phase phase);
-  // Accepts every fault, and acts on this site's bad_tasks, task_burst and robot_join.
+  // Accepts every fault, and acts on this site's bad_tasks, task_burst, robot_join and load_change.
   void start_fault(Duration now, const Fault& fault);
+  // Reads from the site's leader the brains that it requests, and passes them to `pool`, which must
+  // outlive the request.
+  void read_demand(Duration now, PoolController& pool);
   // `response` is std::nullopt if the connection failed. An unknown `request_id` is ignored.
   void handle_response(Duration now, std::uint64_t request_id,
                        const std::optional<HttpResponse>& response);

@@ -50,6 +50,19 @@ TEST_F(ControlChannelTest, LateSubscriberReceivesEveryEventOnceAndInOrder) {
   EXPECT_EQ(std::get<FaultEndEvent>(later_events[0]).fault, 3);
 }
 
+TEST_F(ControlChannelTest, WanUsageOfOneSubscriberReachesAnother) {
+  publisher->publish_event(PhaseEvent{});
+  ControlSubscriber sender = *ControlSubscriber::open_subscriber(0, endpoint, secret);
+  sender.add_wan_usage({0s, 10min});
+  sender.add_wan_usage({0s, 20min});
+  ASSERT_EQ(receive_events(sender, 1).size(), 1);
+  ControlSubscriber receiver = *ControlSubscriber::open_subscriber(1, endpoint, secret);
+  ASSERT_EQ(receive_events(receiver, 1).size(), 1);
+  ASSERT_EQ(receiver.get_wan_idle_times().size(), 2);
+  EXPECT_EQ(receiver.get_wan_idle_times()[0], 0s);
+  EXPECT_NEAR(to_seconds(receiver.get_wan_idle_times()[1]), 1800, 0.001);
+}
+
 TEST_F(ControlChannelTest, TimelineErrorIsWithinTheRoundTrip) {
   publisher->publish_event(PhaseEvent{});
   const Duration start_time = read_boot_clock();

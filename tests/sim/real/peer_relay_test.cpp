@@ -24,11 +24,13 @@ TEST(PeerRelayTest, DelaysAndDropsWholeFramesAndForwardsTheEndOfTheStream) {
   EventLoop test_loop;
   asio::ip::tcp::acceptor brain(test_loop, to_tcp_endpoint(any_port));
   EventLoop relay_loop;
-  PeerRelay relay(relay_loop,
-                  {.brain = 9,
-                   .brain_endpoint = to_endpoint(*brain.local_endpoint().data()),
-                   .delay = 20ms,
-                   .should_drop = [](auto from, auto to) { return from == 2 && to == 9; }});
+  PeerRelay relay(relay_loop, {.brain = 9,
+                               .brain_endpoint = to_endpoint(*brain.local_endpoint().data()),
+                               .delay = 5ms,
+                               .route_frame = [](auto from, auto to, std::size_t /*byte_count*/) {
+                                 return from == 2 && to == 9 ? std::nullopt
+                                                             : std::optional<Duration>(15ms);
+                               }});
   ASSERT_TRUE(relay.start_listening(any_port));
   const std::jthread relay_thread([&](const std::stop_token& stop_token) {
     const std::stop_callback stop_callback(stop_token, [&] { relay_loop.stop(); });

@@ -19,7 +19,7 @@ TEST_F(FaultPlanTest, ReplicasUseDifferentRacksAndSpreadOverTheBrains) {
   for (const IndexList& members : get_replica_indices(make_cluster_config(scenario))) {
     std::set<std::uint32_t> racks;
     for (const std::uint32_t brain : members) {
-      racks.insert(get_rack(scenario.brains, brain));
+      racks.insert(list_initial_brains(scenario)[brain].rack);
       brains.insert(brain);
     }
     EXPECT_EQ(racks.size(), 5);

@@ -107,7 +107,7 @@ TEST_F(WarehouseClientTest, FeedHasTheConfiguredRateAndMix) {
   Duration total_time{};
   std::map<std::optional<std::uint32_t>, double> counts_by_robot;
   for (int index = 0; index < 100'000; ++index) {
-    total_time += *feed.draw_interval();
+    total_time += *feed.draw_interval(0s);
     ++counts_by_robot[feed.draw_task().pinned_robot_id];
   }
   EXPECT_NEAR(to_seconds(total_time), 10'000, 150);

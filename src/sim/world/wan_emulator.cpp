@@ -1,0 +1,134 @@
+#include "sim/world/wan_emulator.h"
+
+#include <algorithm>
+
+namespace fleetbrain::sim {
+namespace {
+
+constexpr Duration kWanQueueLength = 100ms;
+// Linux's least retransmission timeout, which doubles with each loss.
+constexpr Duration kRetransmissionTimeout = 200ms;
+constexpr int kMaxRetransmissionCount = 6;
+
+std::array<std::size_t, 2> list_queues(std::size_t source_zone, std::size_t destination_zone) {
+  return {2 * source_zone, 2 * destination_zone + 1};
+}
+
+}  // namespace
+
+WanEmulator::WanEmulator(const Scenario& scenario)
+    : scenario_(scenario),
+      brains_(scenario.zones.empty() ? std::vector<BrainLocation>{}
+                                     : list_initial_brains(scenario)),
+      links_(scenario.zones.size()),
+      idle_times_(2 * links_.size()),
+      usage_(2 * links_.size()) {
+  for (std::uint32_t zone = 0; zone < links_.size(); ++zone) {
+    update_link(zone);
+  }
+}
+
+void WanEmulator::start_fault(const Fault& fault) {
+  if (is_wan_fault(fault)) {
+    faults_.push_back(&fault);
+    update_link(fault.zone);
+  }
+}
+
+void WanEmulator::end_fault(const Fault& fault) {
+  if (std::erase(faults_, &fault) > 0) {
+    update_link(fault.zone);
+  }
+}
+
+std::optional<Duration> WanEmulator::forward_datagram(Duration now, std::uint32_t source_zone,
+                                                      std::uint32_t destination_zone,
+                                                      std::size_t payload_bytes, Random& random) {
+  Duration delay{};
+  if (source_zone == destination_zone) {
+    return delay;
+  }
+  for (const std::size_t queue : list_queues(source_zone, destination_zone)) {
+    const std::optional<WanSettings>& link = links_[queue / 2];
+    if (!link || (link->max_packet_bytes > 0 && payload_bytes > link->max_packet_bytes) ||
+        (link->mbit_s > 0 && idle_times_[queue] - now > kWanQueueLength)) {
+      return std::nullopt;
+    }
+    delay += enqueue_bytes(now, queue, payload_bytes + kIpHeaderBytes) + link->delay;
+    if (link->loss > 0 && random.draw_bernoulli(link->loss)) {
+      return std::nullopt;
+    }
+  }
+  return delay;
+}
+
+std::optional<Duration> WanEmulator::forward_message(Duration now, std::uint32_t source_zone,
+                                                     std::uint32_t destination_zone,
+                                                     std::size_t byte_count, Random& random) {
+  std::optional<Duration> delay = get_path_delay(source_zone, destination_zone);
+  if (!delay || source_zone == destination_zone) {
+    return delay;
+  }
+  for (const std::size_t queue : list_queues(source_zone, destination_zone)) {
+    *delay += enqueue_bytes(now, queue, byte_count + kIpHeaderBytes);
+  }
+  const double loss = 1 - (1 - links_[source_zone]->loss) * (1 - links_[destination_zone]->loss);
+  for (int loss_count = 0; loss > 0 && random.draw_bernoulli(loss); ++loss_count) {
+    if (loss_count == kMaxRetransmissionCount) {
+      return std::nullopt;
+    }
+    *delay += kRetransmissionTimeout * (1 << loss_count);
+  }
+  return delay;
+}
+
+std::optional<Duration> WanEmulator::get_path_delay(std::uint32_t source_zone,
+                                                    std::uint32_t destination_zone) const {
+  if (source_zone == destination_zone) {
+    return Duration{};
+  }
+  if (!links_[source_zone] || !links_[destination_zone]) {
+    return std::nullopt;
+  }
+  return links_[source_zone]->delay + links_[destination_zone]->delay;
+}
+
+void WanEmulator::raise_idle_times(const WanQueueTimes& idle_times) {
+  for (std::size_t queue = 0; queue < std::min(idle_times.size(), idle_times_.size()); ++queue) {
+    idle_times_[queue] = std::max(idle_times_[queue], idle_times[queue]);
+  }
+}
+
+Duration WanEmulator::enqueue_bytes(Duration now, std::size_t queue, std::size_t byte_count) {
+  const double mbit_s = links_[queue / 2]->mbit_s;
+  if (mbit_s <= 0) {
+    return {};
+  }
+  const Duration transmission_time =
+      scale_duration(1us, 8 * static_cast<double>(byte_count) / mbit_s);
+  usage_[queue] += transmission_time;
+  idle_times_[queue] = std::max(idle_times_[queue], now) + transmission_time;
+  return idle_times_[queue] - now;
+}
+
+void WanEmulator::update_link(std::uint32_t zone) {
+  links_[zone] = apply_wan_faults(scenario_, zone, faults_);
+}
+
+void SharedWanQueues::add_usage(Duration start_time, const WanQueueTimes& usage) {
+  idle_times_.resize(std::max(idle_times_.size(), usage.size()));
+  for (std::size_t queue = 0; queue < usage.size(); ++queue) {
+    if (usage[queue] > 0ns) {
+      idle_times_[queue] = std::max(idle_times_[queue], start_time) + usage[queue];
+    }
+  }
+}
+
+bool has_limited_wan(const Scenario& scenario) {
+  return std::ranges::any_of(scenario.zones,
+                             [](const ZoneSettings& zone) { return zone.wan.mbit_s > 0; }) ||
+         std::ranges::any_of(scenario.faults,
+                             [](const Fault& fault) { return fault.wan.mbit_s > 0.0; });
+}
+
+}  // namespace fleetbrain::sim

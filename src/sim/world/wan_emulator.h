@@ -1,0 +1,79 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "sim/scenario/zones.h"
+#include "support/common/random.h"
+
+namespace fleetbrain::sim {
+
+inline constexpr std::size_t kIpHeaderBytes = 28;  // IPv4 and UDP.
+
+// One time for each queue. Zone z has the outbound queue 2z and the inbound queue 2z + 1.
+using WanQueueTimes = std::vector<Duration>;
+
+// The links between the zones and the backbone, for the traffic of one thread or process. Several
+// emulators share the links' rates through a SharedWanQueues. Not thread-safe.
+class WanEmulator {
+ public:
+  // `scenario` must outlive the emulator.
+  explicit WanEmulator(const Scenario& scenario);
+
+  // Registers the further brain with the next index.
+  void add_brain(std::uint32_t zone) { brains_.push_back({zone}); }
+  // 0 for an unknown brain.
+  [[nodiscard]] std::uint32_t get_zone(std::uint32_t brain) const {
+    return brain < brains_.size() ? brains_[brain].zone : 0;
+  }
+
+  // Both accept every fault.
+  void start_fault(const Fault& fault);
+  void end_fault(const Fault& fault);
+
+  // Returns the delay of a UDP packet between two zones, or nothing if it is lost.
+  std::optional<Duration> forward_datagram(Duration now, std::uint32_t source_zone,
+                                           std::uint32_t destination_zone,
+                                           std::size_t payload_bytes, Random& random);
+  // The same for a message over TCP, which waits in a full queue and is retransmitted after a loss.
+  std::optional<Duration> forward_message(Duration now, std::uint32_t source_zone,
+                                          std::uint32_t destination_zone, std::size_t byte_count,
+                                          Random& random);
+  // Without the queues. Absent in an outage.
+  [[nodiscard]] std::optional<Duration> get_path_delay(std::uint32_t source_zone,
+                                                       std::uint32_t destination_zone) const;
+
+  // Returns the transmission time that each queue has accepted since the previous call.
+  WanQueueTimes take_usage() { return std::exchange(usage_, WanQueueTimes(usage_.size())); }
+  // Adopts SharedWanQueues::get_idle_times.
+  void raise_idle_times(const WanQueueTimes& idle_times);
+
+ private:
+  // Returns the time until the queue has sent the bytes.
+  Duration enqueue_bytes(Duration now, std::size_t queue, std::size_t byte_count);
+  void update_link(std::uint32_t zone);
+
+  const Scenario& scenario_;
+  std::vector<BrainLocation> brains_;
+  std::vector<const Fault*> faults_;               // In the order of their starts.
+  std::vector<std::optional<WanSettings>> links_;  // Per zone; absent in an outage.
+  WanQueueTimes idle_times_;                       // When each queue becomes empty.
+  WanQueueTimes usage_;
+};
+
+// The queues' state over the traffic of all emulators.
+class SharedWanQueues {
+ public:
+  // `usage` is a result of WanEmulator::take_usage, for the time from `start_time` on.
+  void add_usage(Duration start_time, const WanQueueTimes& usage);
+  [[nodiscard]] const WanQueueTimes& get_idle_times() const { return idle_times_; }
+
+ private:
+  WanQueueTimes idle_times_;
+};
+
+// Whether a link between zones has a rate at any time of the run.
+bool has_limited_wan(const Scenario& scenario);
+
+}  // namespace fleetbrain::sim
