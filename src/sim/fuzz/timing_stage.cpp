@@ -8,7 +8,9 @@ namespace {
 // Of the demand at min_rate_hz, so that the pool can serve every robot once the faults have ended.
 constexpr double kMaxMinimumLoad = 0.7;
 
-bool is_feasible(const Scenario& scenario) {
+}  // namespace
+
+bool has_feasible_timing(const Scenario& scenario) {
   const ControlSettings& control = scenario.control;
   const double min_demand_hz =
       static_cast<double>(list_robots(scenario).size()) * control.min_rate_hz;
@@ -16,8 +18,6 @@ bool is_feasible(const Scenario& scenario) {
          from_seconds(1 / control.min_rate_hz) <= control.horizon / 2 &&
          min_demand_hz <= kMaxMinimumLoad * scenario.brains.count * get_brain_capacity_hz(scenario);
 }
-
-}  // namespace
 
 void draw_timing(ScenarioDraft& draft) {
   Scenario& scenario = draft.get_scenario();
@@ -34,7 +34,7 @@ void draw_timing(ScenarioDraft& draft) {
     for (SiteSettings& site : scenario.sites) {
       site.wan_delay = draft.draw_choice<Duration>({2ms, 2ms, 25ms, 75ms, 150ms});
     }
-  } while (!is_feasible(scenario));
+  } while (!has_feasible_timing(scenario));
 }
 
 }  // namespace fleetbrain::sim

@@ -4,6 +4,9 @@
 
 namespace fleetbrain::sim {
 
+// Whether P4 covers the turnaround, and the pool carries the minimum rates. Requires no zones.
+bool has_feasible_timing(const Scenario& scenario);
+
 // In some seeds, replaces the rate, the horizon, the policy's cost and the links' delays. The load
 // at the nominal rate can then exceed the pool's capacity.
 void draw_timing(ScenarioDraft& draft);

@@ -41,12 +41,6 @@ Result<> check_product_features(const Scenario& scenario) {
   if (scenario.cellular) {
     return Error{"[cellular] cannot run: in this version a robot has only one network path"};
   }
-  if (std::ranges::any_of(scenario.zones, &ZoneSettings::is_ephemeral) ||
-      std::ranges::count(scenario.faults, FaultKind::kBrainJoin, &Fault::kind) > 0) {
-    return Error{
-        "is_ephemeral = true and brain_join cannot run: in this version every brain must be in "
-        "the configuration file"};
-  }
   return {};
 }
 
