@@ -155,8 +155,12 @@ void Channel::set_parity_group_size(std::uint8_t size) {
   implementation_->get_sender().set_parity_group_size(size);
 }
 
-void Channel::set_pacing_time(Duration time) {
-  implementation_->get_sender().set_pacing_time(time);
+void Channel::set_pacing(Duration time, bool allows_bursts) {
+  implementation_->get_sender().set_pacing(time, allows_bursts);
+}
+
+std::uint64_t Channel::get_truncation_count() const {
+  return implementation_->get_sender().get_truncation_count();
 }
 
 Duration Channel::get_reassembly_time() const { return implementation_->get_reassembly_time(); }

@@ -47,8 +47,11 @@ class Channel {
 
   // Replaces ChannelOptions::parity_group_size for later messages.
   void set_parity_group_size(std::uint8_t size);
-  // Spreads the fragments of each later message over at least this time.
-  void set_pacing_time(Duration time);
+  // Spreads the fragments of each later message over at least this time. Bursts let Wi-Fi
+  // aggregate packets, and overflow a small token bucket.
+  void set_pacing(Duration time, bool allows_bursts);
+  // The resend requests for the end of a message, or for too many fragments.
+  [[nodiscard]] std::uint64_t get_truncation_count() const;
 
   // A replayed packet can deliver its message again: the receiver deduplicates by sequence.
   // `packet_age` is its time in the socket's buffer, which the reassembly time excludes.

@@ -1,6 +1,7 @@
 #include "protocol/fragment_sender.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "support/common/bytes.h"
 
@@ -12,6 +13,16 @@ constexpr std::size_t kMaxTransferCount = 4;
 constexpr int kMaxBurstPacketCount = 32;
 // At a low pacing rate, a receiver would take a longer pause for a loss.
 constexpr Duration kMaxBurstInterval = 10ms;
+// Bounds the rate of wake-ups.
+constexpr Duration kMinBurstInterval = 1ms;
+
+// Random loss would rarely spare so many of the first fragments. `indices` is in ascending order.
+bool is_tail_loss(const std::vector<std::uint16_t>& indices, std::size_t data_count) {
+  constexpr double kMaxProbability = 0.02;
+  return indices.size() > 1 && indices[0] < data_count &&
+         std::pow(1 - indices[0] / static_cast<double>(data_count), indices.size()) <
+             kMaxProbability;
+}
 
 }  // namespace
 
@@ -53,7 +64,9 @@ bool FragmentSender::handle_resend_request(Duration now, std::string_view body) 
     }
   }
   // A part of the missing fragments would not complete the message.
-  if (!indices.empty() && indices.size() <= transfer->resend_budget) {
+  const bool is_repairable = indices.size() <= transfer->resend_budget;
+  truncation_count_ += !is_repairable || is_tail_loss(indices, transfer->layout.data_count) ? 1 : 0;
+  if (!indices.empty() && is_repairable) {
     transfer->resend_budget -= indices.size();
     transfer->resend_indices = std::move(indices);
     handle_timeout(now);
@@ -66,7 +79,8 @@ void FragmentSender::handle_timeout(Duration now) {
   std::string frame;
   for (Transfer& transfer : transfers_) {
     const Duration burst_end =
-        now + std::min(kMaxBurstPacketCount * transfer.packet_interval, kMaxBurstInterval);
+        now + std::min(kMaxBurstPacketCount * transfer.packet_interval,
+                       allows_bursts_ ? kMaxBurstInterval : kMinBurstInterval);
     if (transfer.has_unsent_fragment() && sink_.is_blocked()) {
       link_idle_time_ = burst_end;
     }

@@ -24,7 +24,11 @@ class FragmentSender {
   void send_message(Duration now, const Endpoint& destination, std::string bytes, Duration expiry,
                     std::size_t max_packet_bytes);
   void set_parity_group_size(std::uint8_t size) { options_.parity_group_size = size; }
-  void set_pacing_time(Duration time) { pacing_time_ = time; }
+  void set_pacing(Duration time, bool allows_bursts) {
+    pacing_time_ = time;
+    allows_bursts_ = allows_bursts;
+  }
+  [[nodiscard]] std::uint64_t get_truncation_count() const { return truncation_count_; }
   // `body` is a kResend frame without its type. Returns false if it is malformed.
   bool handle_resend_request(Duration now, std::string_view body);
   void handle_timeout(Duration now);
@@ -51,6 +55,8 @@ class FragmentSender {
 
   ChannelOptions options_;
   Duration pacing_time_{};
+  bool allows_bursts_ = true;
+  std::uint64_t truncation_count_ = 0;
   std::uint64_t next_message_id_;
   FrameSink& sink_;
   std::vector<Transfer> transfers_;  // Oldest first.

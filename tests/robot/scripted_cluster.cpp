@@ -169,7 +169,7 @@ void ScriptedCluster::observe_uplink(RobotTime now, const Endpoint& destination,
   const std::uint32_t brain_index = destination.port - kFirstPort;
   sent_messages.push_back({now, brain_index, message});
   if (is_link_up) {
-    events_.emplace(now + link_delay,
+    events_.emplace(now + link_delay + brains.at(brain_index).route_delay,
                     [this, brain_index, message] { reply_to_message(brain_index, message); });
   }
 }
@@ -177,7 +177,7 @@ void ScriptedCluster::observe_uplink(RobotTime now, const Endpoint& destination,
 void ScriptedCluster::send_to_robot(std::uint32_t brain_index,
                                     const proto::DownlinkMessage& message, Duration delay) {
   downlink_.brain_index = brain_index;
-  downlink_.delay = delay;
+  downlink_.delay = delay + brains.at(brain_index).route_delay;
   brain_channel_.send_message(now_.time_since_epoch(), {}, message);
 }
 
@@ -194,7 +194,8 @@ void ScriptedCluster::Downlink::send_datagram(const Endpoint& /*destination*/,
 void ScriptedCluster::reply_to_message(std::uint32_t brain_index,
                                        const proto::UplinkMessage& message) {
   const ScriptedBrain& brain = brains.at(brain_index);
-  if (brain.is_silent) {
+  if (brain.is_silent || (message.has_chunk_request() && brain.loses_request &&
+                          brain.loses_request(message.chunk_request()))) {
     return;
   }
   proto::DownlinkMessage response;
@@ -213,6 +214,10 @@ void ScriptedCluster::reply_to_message(std::uint32_t brain_index,
       reply.set_send_time_ns(message.probe().send_time_ns());
     }
     reply.set_pending_sequence(now_ < brain.reply_time ? brain.sequence : 0);
+    reply.set_sent_sequence(brain.sent_sequence);
+    if (brain.loses_chunk && brain.sent_sequence != 0) {  // The brain resends the chunk.
+      reply.set_pending_sequence(brain.sequence);
+    }
     reply.set_has_capacity(brain.has_capacity && message.probe().has_owner_load());
   } else if (message.has_boot_request() && is_ledger_available) {
     reply_to_boot(message.boot_request(), *response.mutable_boot_reply());
@@ -266,6 +271,11 @@ void ScriptedCluster::reply_to_request(std::uint32_t brain_index,
   brain.plan.splice_chunk(trajectory, observation_time + delay, observation_time + delay);
   if (brain.modify_reply) {
     brain.modify_reply(request, response);
+  }
+  if (brain.loses_chunk && brain.loses_chunk(request)) {
+    events_.emplace(brain.reply_time,
+                    [&brain, sequence = request.sequence()] { brain.sent_sequence = sequence; });
+    return;
   }
   for (std::uint32_t index = 0; index <= request.extra_reply_count(); ++index) {
     send_to_robot(brain_index, response, brain.hold_time + link_delay);

@@ -22,6 +22,10 @@ MotionPlan decode_committed_motion(const proto::ChunkRequest& request);
 struct ScriptedBrain {
   bool is_silent = false;
   bool replies_to_requests = true;
+  // The path loses a request or a chunk if the predicate holds for it. Probes pass.
+  std::function<bool(const proto::ChunkRequest&)> loses_request;
+  std::function<bool(const proto::ChunkRequest&)> loses_chunk;
+  Duration route_delay{};  // Added to the cluster's link_delay, each way.
   bool has_capacity = true;
   bool is_outdated = false;  // Its probe replies are those of release 0.2.0.
   bool is_stalled = false;
@@ -32,6 +36,7 @@ struct ScriptedBrain {
   std::function<void(const proto::ChunkRequest&, proto::DownlinkMessage&)> modify_reply;
   // Of the newest request.
   std::uint64_t sequence = 0;
+  std::uint64_t sent_sequence = 0;
   RobotTime reply_time;
   MotionPlan plan;
   Duration motion_lag{};

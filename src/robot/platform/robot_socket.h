@@ -2,6 +2,7 @@
 
 #include <array>
 #include <optional>
+#include <vector>
 
 #include "fleetbrain/result.h"
 #include "fleetbrain/time.h"
@@ -25,12 +26,9 @@ class RobotSocket {
   static Result<RobotSocket> open_socket(int dscp = 0);
 
   // Queues the packet until flush_packets.
-  void send_datagram(const Endpoint& destination, std::string_view packet) {
-    output_.push_packet(destination, packet);
-    is_reply_awaited_ = true;
-  }
-  // Moves to a new port if nothing has arrived for seconds after a packet was sent: a robot's
-  // retries would keep a dead entry of a NAT alive for good. Call it regularly.
+  void send_datagram(const Endpoint& destination, std::string_view packet);
+  // Moves to a new port if a destination stays silent: a robot's retries would keep a dead entry of
+  // a NAT alive for good. The previous port still receives. Call it regularly.
   void replace_unanswered_port(RobotTime now);
   void flush_packets() { output_.flush_packets(); }
   [[nodiscard]] bool is_blocked() const { return output_.is_blocked(); }
@@ -44,15 +42,23 @@ class RobotSocket {
   [[nodiscard]] bool is_open() const noexcept { return static_cast<bool>(socket_); }
 
  private:
+  // A destination that has not answered since the newest change of port.
+  struct UnansweredFlow {
+    Endpoint destination;
+    std::optional<RobotTime> first_send_time;
+    bool has_new_packet = true;  // Since the newest replace_unanswered_port.
+    bool is_bypassed = false;    // Another destination has answered meanwhile.
+  };
+
   RobotSocket(ProcessDescriptor socket, ProcessDescriptor event, int dscp)
       : socket_(std::move(socket)), event_(std::move(event)), output_(socket_.get()), dscp_(dscp) {}
 
   ProcessDescriptor socket_;
+  ProcessDescriptor previous_socket_{[] { return -1; }};
   ProcessDescriptor event_;
   SendQueue output_;
   int dscp_;
-  bool is_reply_awaited_ = false;
-  RobotTime silence_start_time_ = RobotTime::max();
+  std::vector<UnansweredFlow> flows_;
   int timeout_doubling_count_ = 0;
   std::array<char, kMaxPacketBytes> buffer_{};
 };

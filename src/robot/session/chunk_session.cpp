@@ -27,6 +27,7 @@ ChunkSession::ChunkSession(const SessionContext& context)
       publisher_(context.options, context.shared),
       encoder_(context, publisher_),
       timing_(context.options.horizon, cycle_, publisher_, context.message_sender.get_link()),
+      deliveries_(context, timing_, publisher_),
       active_period_(cycle_.get_period()) {}
 
 void ChunkSession::handle_timeout(RobotTime now) {
@@ -61,13 +62,15 @@ void ChunkSession::handle_timeout(RobotTime now) {
       get_link().get_min_period(activity_),
       std::min(get_link().get_earliest_request_time(activity_), timing_.get_latest_request_time()));
   while (const std::optional<RobotTime> send_time = cycle_.poll_overdue_request(now)) {
-    update_detector().handle_overdue_request(now, *send_time, is_request_fragmented_);
+    update_detector().suspect_owner(now);
+    deliveries_.record_overdue_request(now, *send_time);
     // A retry waits for the reply to a probe, unless that takes longer than the computation.
     if (!is_request_fragmented_ && now >= timing_.get_failover_deadline() &&
         now < publisher_.get_coverage_end() && get_round_trip() > timing_.get_hold_time()) {
       schedule_retry(now);
     }
   }
+  deliveries_.handle_timeout(now);
   if (timing_.is_next_start_outdated(now)) {
     cycle_.schedule_retry();
   }
@@ -97,7 +100,7 @@ RobotTime ChunkSession::get_next_deadline() const {
   const RobotTime deadline = can_send_request() && is_observation_ready_
                                  ? cycle_.get_next_request_time()
                                  : RobotTime::max();
-  return std::min(deadline, cycle_.get_next_overdue_time());
+  return std::min({deadline, cycle_.get_next_overdue_time(), deliveries_.get_next_deadline()});
 }
 
 Result<> ChunkSession::send_request(RobotTime now) {
@@ -149,7 +152,8 @@ Result<> ChunkSession::send_request(RobotTime now) {
       header, snapshot, get_link().get_observation_budget(activity_), get_turnaround(), request));
   if (!context_.message_sender.send_message(
           now, grant.endpoint, message,
-          std::min(Duration{request.max_delay_ns()}, get_period() + get_turnaround()))) {
+          std::min(Duration{request.max_delay_ns()}, get_period() + get_turnaround()),
+          get_period())) {
     return Error{"request of " + std::to_string(message.ByteSizeLong()) +
                  " bytes exceeds the limit of " + std::to_string(kMaxMessageBytes)};
   }
@@ -157,6 +161,7 @@ Result<> ChunkSession::send_request(RobotTime now) {
                            kMinMtuPacketBytes - kPacketOverheadBytes;
   ++context_.counters.request_count;
   timing_.record_request();
+  deliveries_.record_request(now);
   const RobotTime overdue_time = now + timing_.choose_reply_timeout(now, is_request_fragmented_) +
                                  get_link().get_pacing_time(message.GetCachedSize());
   // A request without a reply supersedes an older refusal.
@@ -236,7 +241,9 @@ void ChunkSession::handle_chunk(RobotTime now, const proto::Chunk& message) {
     return;
   }
   // A brain stamps no start that has passed, so a late chunk is the link's fault.
-  update_detector().handle_reply(now, !result && now <= header.start_time, message.schedule());
+  const bool is_late = header.start_time < now;
+  update_detector().handle_reply(now, !result && !is_late, message.schedule());
+  deliveries_.handle_reply(now, is_late);
   refusal_.record_chunk_result(result ? Result<>() : result.error());
   is_held_ = message.is_hold();
   cycle_.suspend_until(now);
@@ -282,6 +289,7 @@ void ChunkSession::handle_go_local(RobotTime now, const proto::GoLocal& message)
   }
   FailoverDetector& detector = update_detector();
   detector.handle_reply(now, is_owner_failure(message), message.schedule());
+  deliveries_.handle_reply(now, /*is_late=*/message.is_link_fault());
   if (reason == Reason::REASON_DRAINING || reason == Reason::REASON_INVALID_GRANT) {
     detector.request_handover(now, proto::RequestSchedule::HANDOVER_REQUIRED);
   }
@@ -353,7 +361,8 @@ void ChunkSession::handle_probe_reply(RobotTime now, proto::ProbeReply message) 
   if (is_outdated || timing_.is_stall_critical(now, message)) {
     message.set_can_serve(false);
   }
-  update_detector();
+  message.set_has_capacity(deliveries_.accepts_standby(now, message.has_capacity()));
+  const bool was_owner_silent = update_detector().is_owner_silent();
   const GrantManager::Change change = context_.leases.handle_probe_reply(now, message);
   if (const auto& grant = context_.leases.get_active_grant();
       is_outdated && grant && grant->lease.brain_id.value == message.brain_id()) {
@@ -363,6 +372,7 @@ void ChunkSession::handle_probe_reply(RobotTime now, proto::ProbeReply message) 
     handle_lease_change(now, change);
     return;
   }
+  deliveries_.handle_owner_probe_reply(now, message, was_owner_silent, newest_received_sequence_);
   // The owner lacks a request that the probe cannot have overtaken, so the retry need not wait.
   if (!is_request_fragmented_) {
     cycle_.cancel_lost_requests(send_time - (get_round_trips().get_likely_round_trip() -
@@ -382,7 +392,7 @@ void ChunkSession::handle_lease_change(RobotTime now, GrantManager::Change chang
   }
   context_.counters.owner_change_count += cycle_.get_newest_sequence() != PlanSequence{} ? 1 : 0;
   clear_refusal();
-  is_failover_ = change == Change::kNewOwnerAfterFailover;
+  is_failover_ = deliveries_.handle_owner_change(now) || change == Change::kNewOwnerAfterFailover;
   if (is_failover_) {
     timing_.require_request(now);
   }
@@ -426,6 +436,12 @@ SessionState ChunkSession::get_state(RobotTime now) const {
   }
   return newest_replied_sequence_ == PlanSequence{} ? SessionState::kStarting
                                                     : SessionState::kNoReply;
+}
+
+std::string ChunkSession::get_refusal(SessionState state) const {
+  const std::string fault =
+      state == SessionState::kCloud || lacks_input() ? std::string() : deliveries_.describe_fault();
+  return fault.empty() ? refusal_.get_description(state) : fault;
 }
 
 bool ChunkSession::needs_new_boot() const {

@@ -3,6 +3,7 @@
 #include <string>
 
 #include "robot/session/chunk_publisher.h"
+#include "robot/session/delivery_monitor.h"
 #include "robot/session/demand_tracker.h"
 #include "robot/session/refusal_state.h"
 #include "robot/session/request_cycle.h"
@@ -30,9 +31,8 @@ class ChunkSession {
   [[nodiscard]] SessionState get_state(RobotTime now) const;
   [[nodiscard]] proto::GoLocal::Reason get_refusal_reason() const { return refusal_.get_reason(); }
   // Empty unless the cause still applies in `state`.
-  [[nodiscard]] std::string get_refusal(SessionState state) const {
-    return refusal_.get_description(state);
-  }
+  [[nodiscard]] std::string get_refusal(SessionState state) const;
+  [[nodiscard]] const DeliveryMonitor& get_deliveries() const { return deliveries_; }
   // The robot's own input, and not its link, keeps it from sending requests.
   [[nodiscard]] bool lacks_input() const { return refusal_.has_send_error() && !is_link_stalled_; }
   // High quantiles; 0 if unknown.
@@ -89,6 +89,7 @@ class ChunkSession {
   RequestEncoder encoder_;
   RefusalState refusal_;
   SessionTiming timing_;
+  DeliveryMonitor deliveries_;
   Duration active_period_;
   Duration start_delay_{};
   PlanSequence newest_replied_sequence_;

@@ -12,10 +12,7 @@ using enum FailoverDetector::State;
 
 // The accepted probability that packet loss alone looks like a failed brain.
 constexpr double kFalseFailureRate = 1e-4;
-// The fewest consecutive losses that count as a failure, on a link without loss.
-constexpr int kMinFailureCount = 3;
-// The weight of one request in the loss rate, and the rate's upper bound.
-constexpr double kLossRateWeight = 1.0 / 32;
+// Bounds the number of rounds that a failover needs.
 constexpr double kMaxLossRate = 0.5;
 // The interval between rounds of probes. It starts between the first two bounds, and backs off to
 // the third as kBackoffFraction of the time without progress.
@@ -37,7 +34,6 @@ static_assert(kMinRoundInterval <= kMaxInitialRoundInterval &&
 void FailoverDetector::enter_state(RobotTime now, State state) {
   state_ = state;
   owner_ = standby_ = {};
-  service_.is_loss_suspected = false;
   progress_time_ = now;
   if (state != kServed) {
     first_round_ = round_ + 1;
@@ -64,28 +60,14 @@ void FailoverDetector::suspect_owner(RobotTime now) {
   }
 }
 
-void FailoverDetector::handle_overdue_request(RobotTime now, RobotTime send_time,
-                                              bool is_fragmented) {
-  if (!is_owner_suspected()) {
-    enter_state(now, kSuspected);
-    service_.is_loss_suspected = !is_fragmented && send_time >= service_.outage_end_time;
-  }
-}
-
 void FailoverDetector::handle_reply(RobotTime now, bool has_failed,
                                     const proto::RequestSchedule& schedule) {
-  // The owner replies again, so the link lost the requests since its previous reply.
-  for (int index = 0; index < service_.lost_request_count; ++index) {
-    loss_rate_ += kLossRateWeight * (1 - loss_rate_);
-  }
-  loss_rate_ = std::min(loss_rate_ * (1 - kLossRateWeight), kMaxLossRate);
   const bool was_move_deferred = service_.is_move_deferred;
-  service_ = {
-      .reply_time = now,
-      .refusal_count =
-          has_failed ? service_.refusal_count + std::min(service_.lost_request_count, 1) + 1 : 0,
-      .load = schedule.load(),
-      .hold_time = 1ms * schedule.planned_hold_time_ms()};
+  service_ = {.reply_time = now,
+              .refusal_count =
+                  has_failed ? service_.refusal_count + (service_.has_lost_request ? 2 : 1) : 0,
+              .load = schedule.load(),
+              .hold_time = 1ms * schedule.planned_hold_time_ms()};
   trial_count_ = schedule.trial_count();
   owner_ = {};
   const bool can_serve =
@@ -203,12 +185,6 @@ FailoverDetector::Decision FailoverDetector::handle_owner_reply(RobotTime now, s
     return Decision::kStay;
   }
   if (state_ == kSuspected) {
-    if (is_owner_silent()) {
-      service_.outage_end_time = now;
-    } else if (service_.is_loss_suspected && reply.pending_sequence() == 0 &&
-               reply.trial_count() == 0) {
-      ++service_.lost_request_count;
-    }
     enter_state(now, kServed);
   }
   owner_ = {};
@@ -273,7 +249,8 @@ void FailoverDetector::record_missed_round(Peer& peer) {
 }
 
 int FailoverDetector::get_failure_threshold() const {
-  const double count = loss_rate_ > 0 ? std::log(kFalseFailureRate) / std::log(loss_rate_) : 0;
+  const double loss_rate = std::min(timing_.probe_loss_rate, kMaxLossRate);
+  const double count = loss_rate > 0 ? std::log(kFalseFailureRate) / std::log(loss_rate) : 0;
   return std::max(kMinFailureCount, static_cast<int>(std::ceil(count)));
 }
 
@@ -295,14 +272,12 @@ bool FailoverDetector::has_failed(const Peer& peer) const {
          round_time_ - peer.first_missed_time >= timing_.round_trip - timing_.min_round_trip;
 }
 
-// Unlike lost_request_count, refusal_count does not depend on the link.
 bool FailoverDetector::is_owner_failing() const {
   // Fallback counts as one refusal, unless the policy's own hold time explains it.
   const bool has_unexplained_fallback =
       service_.reply_time >= timing_.coverage_end && timing_.hold_time <= timing_.max_hold_time;
   return timing_.is_coverage_critical &&
-         (service_.refusal_count + (has_unexplained_fallback ? 1 : 0) >= kMinFailureCount ||
-          service_.lost_request_count >= get_failure_threshold());
+         service_.refusal_count + (has_unexplained_fallback ? 1 : 0) >= kMinFailureCount;
 }
 
 // During a long outage, the retries of ledger calls probe the seeds instead. Link control can make

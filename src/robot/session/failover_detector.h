@@ -26,12 +26,16 @@ class FailoverDetector {
   enum class Decision : std::uint8_t { kStay, kOwnerReplied, kMove, kFailOver };
   using Handover = proto::RequestSchedule::Handover;
 
+  // The fewest consecutive losses that count as a failure, on a link without loss.
+  static constexpr int kMinFailureCount = 3;
+
   // The session's measurements, from which every timeout is derived.
   struct Timing {
     Duration min_round_trip{};
     Duration round_trip{};          // A high quantile.
     Duration hold_time{};           // The owner's.
     Duration min_round_interval{};  // Set by link control.
+    double probe_loss_rate = 0;     // Of a probe or its reply.
     bool has_spare_airtime = false;
     RobotTime failover_deadline;
     RobotTime coverage_end = RobotTime::max();
@@ -52,8 +56,8 @@ class FailoverDetector {
 
   // Probes until the owner replies.
   void suspect_owner(RobotTime now);
-  // `is_fragmented` means that the link can lose the request although it delivers every probe.
-  void handle_overdue_request(RobotTime now, RobotTime send_time, bool is_fragmented);
+  // The owner's probe reply has shown that a request will get no chunk.
+  void record_lost_request() { service_.has_lost_request = true; }
   // The owner has replied to a request. `has_failed` means that it could not serve it, for a reason
   // that another brain may not have.
   void handle_reply(RobotTime now, bool has_failed, const proto::RequestSchedule& schedule);
@@ -65,6 +69,8 @@ class FailoverDetector {
   // The owner's newest RequestSchedule.trial_count. It outlives the owner, to reach the next one.
   [[nodiscard]] std::uint32_t get_trial_count() const { return trial_count_; }
   [[nodiscard]] State get_state() const { return state_; }
+  // The number of consecutive losses that the link's loss rate does not explain.
+  [[nodiscard]] int get_failure_threshold() const;
 
   [[nodiscard]] RobotTime get_next_round_time() const;
   // Returns the number of the new round of probes, each of which carries get_offered_load().
@@ -103,10 +109,8 @@ class FailoverDetector {
   // What the owner's replies to requests have shown.
   struct Service {
     std::optional<RobotTime> reply_time;  // Of the newest reply, to a probe too.
-    RobotTime outage_end_time;            // Of the newest probe reply that ended a silence.
-    int lost_request_count = 0;           // Consecutive, while the owner replied to probes.
+    bool has_lost_request = false;
     int refusal_count = 0;  // Consecutive, by the owner's fault, and the gaps between them.
-    bool is_loss_suspected = false;  // A timely probe reply increments lost_request_count.
     bool is_move_requested = false;  // Valid until the owner's next reply to a request.
     bool is_move_deferred = false;   // That reply starts the move.
     float load = 0;
@@ -124,8 +128,6 @@ class FailoverDetector {
   // The number of rounds for each one that probes the owner too.
   [[nodiscard]] std::uint32_t get_standby_round_count() const;
   void record_missed_round(Peer& peer);
-  // The number of consecutive losses that the link's loss rate does not explain.
-  [[nodiscard]] int get_failure_threshold() const;
   // A brain with `hold_time` is slow enough to cause fallback, and the other is much faster.
   [[nodiscard]] bool is_slower(Duration hold_time, Duration other_hold_time) const;
   [[nodiscard]] static bool is_silent(const Peer& peer);
@@ -140,7 +142,6 @@ class FailoverDetector {
   Peer owner_;
   Peer standby_;
   Service service_;
-  double loss_rate_ = 0;  // Of requests or their replies. A property of the link.
   std::uint32_t trial_count_ = 0;
 
   std::uint32_t round_ = 0;

@@ -272,7 +272,9 @@ LedgerSession::ReportedState LedgerSession::collect_state(RobotTime now) const {
       .attempt_revision = context_.attempts.get_revision(),
       .session_state = session_state,
       .is_owner_unusable = detector.is_owner_unusable(),
-      .is_standby_unusable = context_.leases.get_standby_grant() && detector.is_standby_unusable(),
+      .is_standby_unusable =
+          context_.leases.get_standby_grant() &&
+          (detector.is_standby_unusable() || chunks_.get_deliveries().needs_other_standby(now)),
       .accepts_task = session_state == SessionState::kCloud && !context_.attempts.has_attempt() &&
                       !journal_.has_failed() &&
                       chunks_.get_refusal_reason() != proto::GoLocal::REASON_SHED &&
@@ -347,7 +349,11 @@ void LedgerSession::encode_sync_request(RobotTime now, proto::SyncRequest& reque
                                     !context_.message_sender.get_link().has_spare_airtime());
   request.set_activity(chunks_.get_demand().encode_activity());
   request.set_access_point(context_.options.access_point);
-  context_.message_sender.fill_link_report(now, !chunks_.lacks_input(), *request.mutable_link());
+  // Without input no request updates the congestion level, and a path's losses falsify it.
+  const proto::PathFault fault = chunks_.get_deliveries().get_fault();
+  request.mutable_link()->set_path_fault(fault);
+  context_.message_sender.fill_link_report(
+      now, !chunks_.lacks_input() && fault == proto::PATH_FAULT_NONE, *request.mutable_link());
   context_.attempts.fill_sync_request(now, request);
   if (request.has_current_attempt()) {
     attempt_sync_id_ = newest_sync_id_;

@@ -110,9 +110,10 @@ void LinkController::record_request(RobotTime now, const Endpoint& destination,
   period_factor_ = random_.draw_uniform(1 - kPeriodJitter, 1);
   epoch_ = request.grant().epoch();
   paths_.select_path(destination);
-  paths_.get_active_path().record_request(now, request);
+  paths_.get_active_path().record_request(now, request, demand_.get_nominal_period());
   // A full queue drops a fragment of almost every large request, and its delay no longer grows.
   if (get_path().get_consecutive_loss_count() > 1 && get_path().is_request_large()) {
+    lossless_level_ = lossless_level_.value_or(LevelSnapshot{level_, recovery_progress_});
     change_level(kLevelStep);
     recovery_progress_ = kStoppedRecovery;
     has_collapsed_ = true;
@@ -122,10 +123,21 @@ void LinkController::record_request(RobotTime now, const Endpoint& destination,
   }
 }
 
+void LinkController::select_path(const Endpoint& brain, bool has_failed) {
+  paths_.select_path(brain);
+  if (lossless_level_) {
+    lossless_level_->is_restorable |= has_failed;
+  }
+}
+
 void LinkController::record_downlink(RobotTime now, const Endpoint& source,
                                      const proto::DownlinkMessage& message) {
   probe_time_.reset();
   silent_time_ = {};
+  if (const RobotTime send_time{Duration{message.probe_reply().send_time_ns()}};
+      message.probe_reply().has_send_time_ns() && send_time < now && send_time > now - horizon_) {
+    paths_.use_path(source).record_distance(now, now - send_time);
+  }
   const auto record_reply = [&](const auto& reply) {
     // A former owner's reply can name a request that it never received, and precede the true reply.
     if (reply.epoch() != epoch_) {
@@ -136,6 +148,11 @@ void LinkController::record_downlink(RobotTime now, const Endpoint& source,
       const bool is_first_reply = !std::exchange(has_limits_, true);
       demand_.update_limits(reply.schedule(), is_first_reply ? 0 : level_);
       level_ = is_first_reply ? std::min(level_, demand_.get_min_rate_level()) : level_;
+      if (const auto snapshot = std::exchange(lossless_level_, std::nullopt);
+          snapshot && snapshot->is_restorable && !is_queueing_delay(*delay)) {
+        level_ = std::min(level_, snapshot->level);
+        recovery_progress_ = snapshot->recovery_progress;
+      }
       handle_sample(now, *delay);
     }
   };
@@ -265,8 +282,12 @@ bool LinkController::is_busy() const {
          (level_ > 0 && recovery_progress_ <= 0);
 }
 
+bool LinkController::is_queueing_delay(Duration delay) const {
+  return delay > 4 * compute_target_delay();
+}
+
 bool LinkController::is_congested() const {
-  return !has_spare_airtime() && predict_delay() > 4 * compute_target_delay();
+  return !has_spare_airtime() && is_queueing_delay(predict_delay());
 }
 
 Duration LinkController::get_min_period(Activity activity) const {
@@ -354,7 +375,9 @@ Duration LinkController::get_pacing_time(std::size_t message_bytes) const {
     return max_time;
   }
   const double seconds = static_cast<double>(message_bytes) / get_path().get_bytes_per_second();
-  return std::clamp(from_seconds(seconds) - kMaxBurstTime, 0ns, max_time);
+  return std::min(std::max(from_seconds(seconds) - kMaxBurstTime,
+                           get_path().get_burst_limit().get_pacing_time(message_bytes)),
+                  max_time);
 }
 
 bool LinkController::is_lossy() const {

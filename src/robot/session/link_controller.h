@@ -18,6 +18,9 @@ class LinkController {
   void record_downlink(RobotTime now, const Endpoint& source,
                        const proto::DownlinkMessage& message);
 
+  // The robot has a new owner. If the previous path `has_failed` and the new one delivers, the
+  // losses were no congestion, and the level returns to its value before them.
+  void select_path(const Endpoint& brain, bool has_failed);
   PathTable& get_paths() { return paths_; }
   [[nodiscard]] const PathState& get_path() const { return paths_.get_active_path(); }
 
@@ -42,6 +45,8 @@ class LinkController {
   [[nodiscard]] Duration get_min_probe_interval() const;
   // The link has a queue far above the target.
   [[nodiscard]] bool is_congested() const;
+  // The newest reply, to a probe too, has met a queue.
+  [[nodiscard]] bool has_queue() const { return is_queueing_delay(newest_delay_); }
   [[nodiscard]] bool has_spare_airtime() const { return level_ <= 0; }
 
   // The loss rate alone requires copies, and a single loss does not explain it.
@@ -64,6 +69,12 @@ class LinkController {
     Duration round_trip;
   };
 
+  struct LevelSnapshot {
+    double level;
+    double recovery_progress;
+    bool is_restorable = false;
+  };
+
   void record_request(RobotTime now, const Endpoint& destination,
                       const proto::ChunkRequest& request);
   // Call it after each probe reply. Returns true if it has renewed the base delay.
@@ -76,6 +87,7 @@ class LinkController {
   [[nodiscard]] double get_level() const;
   [[nodiscard]] Duration predict_delay() const;
   [[nodiscard]] bool is_busy() const;
+  [[nodiscard]] bool is_queueing_delay(Duration delay) const;
   [[nodiscard]] Duration compute_target_delay() const;
   [[nodiscard]] double get_max_bytes() const;
   [[nodiscard]] Duration get_max_link_delay() const {
@@ -101,6 +113,7 @@ class LinkController {
   std::optional<RobotTime> sample_time_;  // Of the newest reply to a request.
   std::optional<RobotTime> stall_time_;
   std::optional<ProbeSample> steady_probe_;  // The first of a stall's newest similar round trips.
+  std::optional<LevelSnapshot> lossless_level_;  // Before the losses since the newest reply.
   bool has_collapsed_ = false;  // Consecutive losses or a stall since the newest prompt reply.
   RobotTime window_time_;       // The start of the monitor's current window.
   double window_level_;         // The lowest level_ since then, or since a loss.

@@ -9,9 +9,12 @@ MessageSender::MessageSender(const RobotOptions& options, const RobotCredentials
       link_(options, random.draw_integer()) {}
 
 bool MessageSender::send_message(RobotTime now, const Endpoint& destination,
-                                 const proto::UplinkMessage& message, Duration lifetime) {
+                                 const proto::UplinkMessage& message, Duration lifetime,
+                                 Duration period) {
   channel_.set_parity_group_size(link_.get_parity_group_size());
-  channel_.set_pacing_time(std::min(link_.get_pacing_time(message.ByteSizeLong()), lifetime / 2));
+  channel_.set_pacing(
+      std::min({link_.get_pacing_time(message.ByteSizeLong()), lifetime / 2, period}),
+      /*allows_bursts=*/!link_.get_path().get_burst_limit().is_active());
   if (!channel_.send_message(now.time_since_epoch(), destination, message, lifetime)) {
     return false;
   }
@@ -29,7 +32,11 @@ bool MessageSender::send_message(RobotTime now, const Endpoint& destination,
 Channel::ReceiveStatus MessageSender::receive_packet(RobotTime now, const Endpoint& source,
                                                      std::string_view packet,
                                                      proto::DownlinkMessage& message) {
+  const std::uint64_t truncation_count = channel_.get_truncation_count();
   const auto status = channel_.receive_packet(now.time_since_epoch(), source, packet, message);
+  if (channel_.get_truncation_count() != truncation_count) {
+    link_.get_paths().get_active_path().record_truncation(now);
+  }
   interval_byte_count_ += status != Channel::ReceiveStatus::kRejected ? packet.size() : 0;
   if (status == Channel::ReceiveStatus::kComplete) {
     environment_.observe_downlink(now, source, message);
@@ -45,14 +52,15 @@ void MessageSender::send_datagram(const Endpoint& destination, std::string_view 
   environment_.send_datagram(destination, packet);
 }
 
-void MessageSender::fill_link_report(RobotTime now, bool has_demand, proto::LinkReport& report) {
+void MessageSender::fill_link_report(RobotTime now, bool is_level_valid,
+                                     proto::LinkReport& report) {
   if (const Duration interval = now - interval_start_time_; interval >= 1s) {
     bytes_per_s_ = static_cast<std::uint32_t>(static_cast<double>(interval_byte_count_) /
                                               to_seconds(interval));
     interval_start_time_ = now;
     interval_byte_count_ = 0;
   }
-  if (has_demand) {
+  if (is_level_valid) {
     link_.fill_report(report);
   }
   report.set_bytes_per_s(bytes_per_s_);

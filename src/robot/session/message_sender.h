@@ -13,9 +13,10 @@ class MessageSender final : private DatagramSink {
   MessageSender(const RobotOptions& options, const RobotCredentials& credentials,
                 SecureRandom& random, RobotEnvironment& environment);
 
-  // Returns false if the message exceeds kMaxMessageBytes.
+  // Returns false if the message exceeds kMaxMessageBytes. Pacing takes at most `period`, after
+  // which the next message would wait behind this one.
   bool send_message(RobotTime now, const Endpoint& destination, const proto::UplinkMessage& message,
-                    Duration lifetime);
+                    Duration lifetime, Duration period = Duration::max());
   Channel::ReceiveStatus receive_packet(RobotTime now, const Endpoint& source,
                                         std::string_view packet, proto::DownlinkMessage& message);
 
@@ -39,8 +40,8 @@ class MessageSender final : private DatagramSink {
   [[nodiscard]] const LinkController& get_link() const { return link_; }
   LinkController& get_link() { return link_; }
   // bytes_per_s covers the time between calls that are at least a second apart.
-  // Without `has_demand` no request updates the congestion level, so the report omits it.
-  void fill_link_report(RobotTime now, bool has_demand, proto::LinkReport& report);
+  // It omits the congestion level unless `is_level_valid`.
+  void fill_link_report(RobotTime now, bool is_level_valid, proto::LinkReport& report);
 
  private:
   static constexpr Duration kBacklogReadTime = 10ms;

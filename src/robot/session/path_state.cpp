@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "protocol/packet_cipher.h"
+#include "protocol/recovery_limit.h"
 
 namespace fleetbrain {
 namespace {
@@ -27,15 +28,30 @@ void push_newest(auto& entries, const auto& entry) {
 
 }  // namespace
 
-void PathState::change_brain(const Endpoint& brain) {
-  owner_ = brain;
+void PathState::inherit_measurements(const PathState& previous) {
+  const PathState own = std::exchange(*this, previous);
+  brain_ = own.brain_;
+  deliveries_ = own.deliveries_;
+  distance_ = own.distance_;
+  distance_time_ = own.distance_time_;
+  if (distance_ > 0ns) {
+    round_trips_.expect_round_trip(distance_);
+  }
   is_owner_new_ |= requests_[0].sequence != 0;
   transit_time_us_.reset();
-  requests_ = {};
+  requests_ = {Request{.send_time = requests_[0].send_time, .byte_count = requests_[0].byte_count}};
   consecutive_loss_count_ = 0;
 }
 
-void PathState::record_request(RobotTime now, const proto::ChunkRequest& message) {
+void PathState::record_distance(RobotTime now, Duration round_trip) {
+  if (round_trip < distance_ || now - kMaxFailoverTime > distance_time_) {
+    distance_ = round_trip;
+    distance_time_ = now;
+  }
+}
+
+void PathState::record_request(RobotTime now, const proto::ChunkRequest& message, Duration period) {
+  period_ = period;
   const bool is_retry = std::ranges::any_of(requests_, [&](const Request& request) {
     return request.is_missing && request.sequence > arrived_sequence_;
   });
@@ -43,6 +59,40 @@ void PathState::record_request(RobotTime now, const proto::ChunkRequest& message
   push_newest(requests_,
               Request{message.sequence(), now, static_cast<std::uint32_t>(message.ByteSizeLong()),
                       static_cast<std::uint8_t>(message.extra_reply_count() + 1)});
+}
+
+void PathState::record_truncation(RobotTime now) {
+  const auto request = std::ranges::find_if(requests_, [&](const Request& entry) {
+    return entry.send_time < now - get_base_delay() / 2;
+  });
+  if (request != requests_.end()) {
+    request->truncation_time = std::min(request->truncation_time, now);
+  }
+}
+
+// A pause in the transfer also makes the brain ask for the end, which then arrives before the
+// resend.
+void PathState::update_burst_limit(const Request& request, Duration transfer_time) {
+  if (request.byte_count <= kLargeRequestBytes) {
+    return;
+  }
+  const bool is_repaired =
+      request.truncation_time < request.send_time + transfer_time + kProbeSlack / 2 &&
+      excess_delay_ < kProbeSlack + 2 * jitter_;
+  if (std::exchange(was_repaired_, is_repaired) && is_repaired) {
+    burst_limit_.record_loss(request.send_time, requests_[0].send_time, request.byte_count,
+                             period_);
+  } else {
+    burst_limit_.record_delivery();
+  }
+}
+
+void PathState::mark_missing(Request& request) {
+  if (!std::exchange(request.is_missing, true) && request.reply_count == 0 &&
+      request.truncation_time != RobotTime::max()) {
+    burst_limit_.record_loss(request.send_time, requests_[0].send_time, request.byte_count,
+                             period_);
+  }
 }
 
 void PathState::update_loss_rate(const Request& request) {
@@ -71,13 +121,16 @@ std::optional<Duration> PathState::record_reply(RobotTime now, std::uint64_t seq
     Request& previous = *std::next(request);
     request_interval_ = request->send_time - previous.send_time;
     // A brain does not answer a request that a newer one has replaced in its queue.
-    previous.is_missing |= request_interval_ > Duration{schedule.hold_time_ns()};
+    if (request_interval_ > Duration{schedule.hold_time_ns()}) {
+      mark_missing(previous);
+    }
     update_loss_rate(previous);
   }
   Duration round_trip = now - request->send_time;
   round_trip -= std::clamp(Duration{schedule.hold_time_ns()}, 0ns, round_trip);
   const Duration transfer_time =
       std::min<Duration>(1us * schedule.reassembly_time_us(), round_trip);
+  update_burst_limit(*request, transfer_time);
   // It rises slowly, because a repaired request takes a further round trip.
   const double seconds_per_byte = to_seconds(transfer_time) / request->byte_count;
   seconds_per_byte_ =
@@ -100,10 +153,12 @@ std::optional<Duration> PathState::record_probe_reply(RobotTime now, const Endpo
   if (!reply.has_send_time_ns() || send_time < probe_time_ || send_time > now) {
     return std::nullopt;
   }
-  if (source == owner_) {
+  if (source == brain_) {
     record_arrival(reply.pending_sequence());
     for (Request& request : requests_) {
-      request.is_missing |= request.sequence > arrived_sequence_ && request.send_time < send_time;
+      if (request.sequence > arrived_sequence_ && request.send_time < send_time) {
+        mark_missing(request);
+      }
     }
   }
   if (std::exchange(probe_time_, send_time) == send_time) {
@@ -111,7 +166,7 @@ std::optional<Duration> PathState::record_probe_reply(RobotTime now, const Endpo
   }
   round_trip_ = now - send_time;
   // The first requests may all meet a queue. Later probes may be a nearer standby's.
-  if (requests_[0].sequence == 0 || source == owner_) {
+  if (requests_[0].send_time == RobotTime::min() || source == brain_) {
     min_round_trips_[0] = std::min(min_round_trips_[0], round_trip_ + kProbeSlack);
   }
   // A probe has no copies, and so more jitter than a request.

@@ -7,6 +7,8 @@
 
 #include "fleetbrain/time.h"
 #include "proto/robot_packet.pb.h"
+#include "robot/session/burst_limit.h"
+#include "robot/session/delivery_record.h"
 #include "robot/session/link_demand.h"
 #include "robot/session/round_trip_window.h"
 #include "support/common/endpoint.h"
@@ -16,11 +18,17 @@ namespace fleetbrain {
 // Measures the path to one brain, by matching its replies to requests and probes.
 class PathState {
  public:
-  explicit PathState(Duration max_jitter) : max_jitter_(max_jitter) {}
+  PathState(const Endpoint& brain, Duration max_jitter) : max_jitter_(max_jitter), brain_(brain) {}
 
-  // Keeps the measurements, which mostly concern the hop that all paths share.
-  void change_brain(const Endpoint& brain);
-  void record_request(RobotTime now, const proto::ChunkRequest& message);
+  // The path becomes the active one. Jitter and loss mostly arise on the hop that all paths share,
+  // so it starts with the measurements of `previous`, corrected for its own distance.
+  void inherit_measurements(const PathState& previous);
+  // Of a probe of this path's brain.
+  void record_distance(RobotTime now, Duration round_trip);
+  // The brain has asked for the end of a request, or for more of it than a repair may send.
+  void record_truncation(RobotTime now);
+  // `period` is the time between requests at the nominal rate.
+  void record_request(RobotTime now, const proto::ChunkRequest& message, Duration period);
   // For the first copy of a reply, both return its queueing delay: the round trip less the hold
   // time, the transfer time, the base delay and the mean jitter. Jitter can make it negative.
   std::optional<Duration> record_reply(RobotTime now, std::uint64_t sequence,
@@ -31,9 +39,12 @@ class PathState {
   void start_window();
   void set_base_delay(Duration round_trip) { min_round_trips_.fill(round_trip); }
 
-  [[nodiscard]] const Endpoint& get_brain() const { return owner_; }
+  [[nodiscard]] const Endpoint& get_brain() const { return brain_; }
   [[nodiscard]] const RoundTripWindow& get_round_trips() const { return round_trips_; }
   RoundTripWindow& get_round_trips() { return round_trips_; }
+  [[nodiscard]] const DeliveryRecord& get_deliveries() const { return deliveries_; }
+  DeliveryRecord& get_deliveries() { return deliveries_; }
+  [[nodiscard]] const BurstLimit& get_burst_limit() const { return burst_limit_; }
   // 0 while it is unknown.
   [[nodiscard]] Duration get_base_delay() const {
     return std::min({min_round_trips_[0], min_round_trips_[1], round_trip_});
@@ -71,16 +82,25 @@ class PathState {
     std::uint8_t expected_reply_count = 0;
     std::uint8_t reply_count = 0;
     bool is_missing = false;  // The reply to a later message has overtaken its own.
+    RobotTime truncation_time = RobotTime::max();
   };
 
   void record_arrival(std::uint64_t sequence);
+  void update_burst_limit(const Request& request, Duration transfer_time);
+  void mark_missing(Request& request);
   void update_loss_rate(const Request& request);
   void update_jitter(std::uint32_t transit_time_us);
   Duration subtract_base_delay(Duration round_trip);
 
   Duration max_jitter_;
-  Endpoint owner_;
+  Endpoint brain_;
+  DeliveryRecord deliveries_;
+  Duration distance_{};  // The lowest round trip of the newest probes; 0 if unknown.
+  RobotTime distance_time_ = RobotTime::min();
+
+  // inherit_measurements replaces the remaining fields.
   RoundTripWindow round_trips_;
+  BurstLimit burst_limit_;
   std::array<Request, 4> requests_;     // Newest first.
   RobotTime probe_time_;                // Of the newest answered probe.
   std::uint64_t arrived_sequence_ = 0;  // The newest that the owner is known to have received.
@@ -88,6 +108,7 @@ class PathState {
   Duration excess_delay_{};  // Of the newest round trip over the base delay.
   Duration round_trip_{};
   Duration request_interval_{};
+  Duration period_{};
   bool is_owner_new_ = false;
   std::optional<std::uint32_t> transit_time_us_;  // On two clocks, modulo 2^32.
   std::array<Duration, 6> changes_{};             // Of transit_time_us_, newest first.
@@ -96,6 +117,7 @@ class PathState {
   double seconds_per_byte_ = 0;
   double loss_rate_ = 0.001;
   int consecutive_loss_count_ = 0;
+  bool was_repaired_ = false;  // The newest answered request needed its end resent.
 };
 
 }  // namespace fleetbrain

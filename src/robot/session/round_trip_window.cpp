@@ -1,6 +1,7 @@
 #include "robot/session/round_trip_window.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "protocol/recovery_limit.h"
@@ -23,9 +24,36 @@ constexpr Duration kSchedulingSlack = 3ms;
 
 }  // namespace
 
+void RoundTripWindow::expect_round_trip(Duration round_trip) {
+  if (!has_sample()) {
+    return;
+  }
+  shift_samples(-std::exchange(unconfirmed_rise_, 0ns));
+  if (round_trip > likely_round_trip_) {
+    unconfirmed_rise_ =
+        round_trip - std::midpoint(min_round_trip_.count(), likely_round_trip_.count()) * 1ns;
+    shift_samples(unconfirmed_rise_);
+  } else if (round_trip + jitter_ < min_round_trip_) {
+    shift_samples(round_trip - min_round_trip_);
+  }
+}
+
+void RoundTripWindow::shift_samples(Duration offset) {
+  for (Sample& sample : samples_) {
+    sample.round_trip = std::max(sample.round_trip + offset, 0ns);
+  }
+  for (Duration* value :
+       {&measured_round_trip_, &min_round_trip_, &likely_round_trip_, &safe_round_trip_}) {
+    *value += offset;
+  }
+}
+
 // The jitter is the mean difference between consecutive samples. Unlike a deviation from the mean,
 // it does not grow with a queue or with a change of the path.
 void RoundTripWindow::add_sample(RobotTime now, Duration round_trip, bool is_in_fallback) {
+  if (const Duration rise = std::exchange(unconfirmed_rise_, 0ns); rise > 0ns) {
+    shift_samples(-std::clamp(min_round_trip_ - round_trip, 0ns, rise));
+  }
   // One sample can measure a pause of the process, so a large rise needs a second one.
   const Duration previous = std::exchange(measured_round_trip_, round_trip);
   if (has_sample()) {

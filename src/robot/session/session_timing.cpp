@@ -102,16 +102,19 @@ bool SessionTiming::is_stall_critical(RobotTime now, const proto::ProbeReply& re
 }
 
 FailoverDetector::Timing SessionTiming::get_detector_timing() const {
-  return {.min_round_trip = get_round_trips().get_min_round_trip(),
-          .round_trip = get_round_trips().has_sample() ? get_round_trip() : hold_time_ / 2,
-          .hold_time = hold_time_,
-          .min_round_interval = link_.get_min_probe_interval(),
-          .has_spare_airtime = link_.has_spare_airtime(),
-          .failover_deadline = get_failover_deadline(),
-          .coverage_end = publisher_.get_coverage_end(),
-          .is_coverage_critical = is_coverage_critical(),
-          .max_hold_time = scale_duration(horizon_, kSlowOwnerFraction) -
-                           get_round_trips().get_min_round_trip()};
+  return {
+      .min_round_trip = get_round_trips().get_min_round_trip(),
+      .round_trip = get_round_trips().has_sample() ? get_round_trip() : hold_time_ / 2,
+      .hold_time = hold_time_,
+      .min_round_interval = link_.get_min_probe_interval(),
+      // The loss of fragmented requests says little about single packets.
+      .probe_loss_rate = link_.is_request_fragmented() ? 0 : 2 * link_.get_path().get_loss_rate(),
+      .has_spare_airtime = link_.has_spare_airtime(),
+      .failover_deadline = get_failover_deadline(),
+      .coverage_end = publisher_.get_coverage_end(),
+      .is_coverage_critical = is_coverage_critical(),
+      .max_hold_time =
+          scale_duration(horizon_, kSlowOwnerFraction) - get_round_trips().get_min_round_trip()};
 }
 
 }  // namespace fleetbrain

@@ -173,7 +173,7 @@ class Relay:
     of start_brains.
 
     The link's fields are shared with that process, and can be changed at any time. Packets are not
-    reordered.
+    reordered. `drops_packet(brain_id, robot_address, byte_count, is_uplink)` runs in that process.
     """
 
     class Link(ctypes.Structure):
@@ -182,10 +182,11 @@ class Relay:
             for name in ("one_way_delay_s", "loss_probability", "bits_per_s")
         ]
 
-    def __init__(self, cluster, one_way_delay_s=0.003, bits_per_s=float("inf")):
+    def __init__(self, cluster, one_way_delay_s=0.003, bits_per_s=float("inf"), drops_packet=None):
+        self.drops_packet = drops_packet
         context = multiprocessing.get_context("fork")
         self.link = context.RawValue(Relay.Link, one_way_delay_s, 0, bits_per_s)
-        first_port = reserve_ports()
+        self.first_port = first_port = reserve_ports()
         self.brain_ports = {
             self.open_socket(cluster.base_port + 3 * brain_id): first_port + brain_id
             for brain_id in cluster.brain_ids
@@ -229,6 +230,12 @@ class Relay:
                     if is_uplink
                     else return_routes[source]
                 )
+                listener, robot_address = (source, address) if is_uplink else return_routes[source]
+                brain_id = self.brain_ports[listener] - self.first_port
+                if self.drops_packet and self.drops_packet(
+                    brain_id, robot_address, len(packet), is_uplink
+                ):
+                    continue
                 now = time.monotonic()
                 if (
                     random.random() >= self.link.loss_probability

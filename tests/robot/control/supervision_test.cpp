@@ -432,7 +432,8 @@ TEST_F(SupervisionTest, RefusalEndsWhenItsBrainStopsReplying) {
     }
     cluster.run_for(1s);
     EXPECT_EQ(cluster.get_status().state, SessionState::kNoReply);
-    EXPECT_EQ(cluster.get_status().refusal, "");
+    const std::string refusal = cluster.get_status().refusal;
+    EXPECT_TRUE(is_link_up ? refusal.starts_with("the path to brain") : refusal.empty()) << refusal;
   }
 }
 

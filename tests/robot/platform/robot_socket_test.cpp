@@ -9,10 +9,13 @@ namespace {
 class RobotSocketTest : public testing::Test {
  protected:
   void SetUp() override {
-    SocketAddress address = to_socket_address(make_ipv4_endpoint(INADDR_LOOPBACK, 0));
-    ASSERT_EQ(bind(peer_.get(), address.get_pointer(), address.size), 0);
-    ASSERT_EQ(getsockname(peer_.get(), address.get_pointer(), &address.size), 0);
-    peer_endpoint_ = to_endpoint(*address.get_pointer());
+    for (const auto& [peer, endpoint] :
+         {std::pair{&peer_, &peer_endpoint_}, std::pair{&silent_peer_, &silent_endpoint_}}) {
+      SocketAddress address = to_socket_address(make_ipv4_endpoint(INADDR_LOOPBACK, 0));
+      ASSERT_EQ(bind(peer->get(), address.get_pointer(), address.size), 0);
+      ASSERT_EQ(getsockname(peer->get(), address.get_pointer(), &address.size), 0);
+      *endpoint = to_endpoint(*address.get_pointer());
+    }
   }
 
   // Returns the source port of a packet that is sent at `time`.
@@ -31,10 +34,25 @@ class RobotSocketTest : public testing::Test {
     return to_endpoint(*source.get_pointer()).port;
   }
 
+  void send_to_silent_peer(Duration time) {
+    socket_.send_datagram(silent_endpoint_, "probe");
+    socket_.flush_packets();
+    socket_.replace_unanswered_port(RobotTime{time});
+  }
+
+  bool receives_on_port(std::uint16_t port) {
+    const SocketAddress address = to_socket_address(make_ipv4_endpoint(INADDR_LOOPBACK, port));
+    EXPECT_EQ(sendto(peer_.get(), "r", 1, 0, address.get_pointer(), address.size), 1);
+    socket_.wait_for_input(10s);
+    return socket_.receive_datagram().has_value();
+  }
+
  private:
   RobotSocket socket_ = *RobotSocket::open_socket();
   ProcessDescriptor peer_{[] { return socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0); }};
+  ProcessDescriptor silent_peer_{[] { return socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0); }};
   Endpoint peer_endpoint_;
+  Endpoint silent_endpoint_;
 };
 
 TEST_F(RobotSocketTest, KeepsAnAnsweredPort) {
@@ -52,6 +70,16 @@ TEST_F(RobotSocketTest, ReplacesAnUnansweredPortWithBackoff) {
   EXPECT_NE(third_port, second_port);
   EXPECT_EQ(send_packet(60s), third_port);
   EXPECT_NE(send_packet(62s), third_port);
+}
+
+TEST_F(RobotSocketTest, ReplacesThePortForOneSilentDestinationThatIsStillInUse) {
+  send_to_silent_peer(0s);
+  const std::uint16_t first_port = send_packet(0s, /*is_answered=*/true);
+  send_to_silent_peer(700ms);
+  EXPECT_EQ(send_packet(10s, /*is_answered=*/true), first_port);
+  send_to_silent_peer(10s);
+  EXPECT_NE(send_packet(10s, /*is_answered=*/true), first_port);
+  EXPECT_TRUE(receives_on_port(first_port));
 }
 
 TEST(DscpTest, RefusesTheVoiceClassOnlyForFragmentedObservations) {

@@ -21,12 +21,6 @@ class FailoverDetectorTest : public testing::Test {
     return detector.start_round(now);
   }
 
-  void lose_request(bool is_fragmented) {
-    now += 100ms;
-    detector.handle_overdue_request(now, now - 50ms, is_fragmented);
-    detector.handle_owner_reply(now, detector.start_round(now), reply);
-  }
-
   int count_rounds_until_failover() {
     detector.suspect_owner(now);
     for (int round_count = 1; round_count < 100; ++round_count) {
@@ -125,20 +119,8 @@ TEST_F(FailoverDetectorTest, RoundIntervalDoesNotGrowWithALongHorizon) {
 
 TEST_F(FailoverDetectorTest, LossyLinkNeedsMoreEvidence) {
   EXPECT_EQ(count_rounds_until_failover(), 3);
-  for (int index = 0; index < 100; ++index) {
-    if (index % 2 == 0) {
-      lose_request(/*is_fragmented=*/false);
-    }
-    detector.handle_reply(now, /*has_failed=*/false, {});
-  }
+  detector.set_timing({.min_round_trip = 5ms, .round_trip = 5ms, .probe_loss_rate = 1.0 / 3});
   EXPECT_GE(count_rounds_until_failover(), 8);
-}
-
-TEST_F(FailoverDetectorTest, LostFragmentedRequestsDoNotCountAgainstTheOwner) {
-  for (int index = 0; index < 20; ++index) {
-    lose_request(/*is_fragmented=*/true);
-    EXPECT_EQ(detector.get_state(), State::kServed);
-  }
 }
 
 TEST_F(FailoverDetectorTest, ProbesBetweenRequestsIfTheStartDelayIsLong) {

@@ -1,0 +1,182 @@
+#include "robot/session/delivery_monitor.h"
+
+#include <algorithm>
+
+namespace fleetbrain {
+namespace {
+
+// A robot tries this many standbys in a row. It then waits, twice as long after each further move.
+constexpr int kPromptMoveCount = 3;
+constexpr int kMaxMoveDoublingCount = 3;
+// After leaving a failed path, a robot rejects at most this many standbys. Each costs a commit, and
+// the ledger may have no better one.
+constexpr int kMaxRejectionCount = 2;
+
+// Completes a sentence about a path, for the operator. `fault` is not PATH_FAULT_NONE.
+std::string_view describe_path_fault(proto::PathFault fault) {
+  switch (fault) {
+    case proto::PATH_FAULT_LOST_REQUESTS:
+      return "passes probes, but loses requests: check its MTU, policers and packet loss";
+    case proto::PATH_FAULT_LOST_CHUNKS:
+      return "passes probes, but loses chunks: check its MTU, policers and packet loss";
+    default:
+      return "passes probes, but delivers chunks too late";
+  }
+}
+
+}  // namespace
+
+void DeliveryMonitor::record_overdue_request(RobotTime now, RobotTime send_time) {
+  if (!overdue_time_ && send_time >= outage_end_time_) {
+    overdue_time_ = now;
+  }
+}
+
+void DeliveryMonitor::handle_reply(RobotTime now, bool is_late) {
+  wait_start_time_ = RobotTime::max();
+  overdue_time_.reset();
+  if (is_late) {
+    // The delay may be the robot's own pause.
+    if (!context_.message_sender.is_reading_backlog(now) &&
+        context_.leases.get_detector().get_trial_count() == 0) {
+      get_record().record_failure(now, proto::PATH_FAULT_DELAY);
+      offer_time_ = now;
+    }
+    return;
+  }
+  DeliveryRecord& record = get_record();
+  record.record_reply(now, /*ends_fallback=*/now < publisher_.get_gap_end());
+  if (now - kRecoveryTimeLimit > std::max(record.get_failure_time(), move_time_)) {
+    move_count_ = 0;
+  }
+}
+
+void DeliveryMonitor::handle_owner_probe_reply(RobotTime now, const proto::ProbeReply& reply,
+                                               bool was_silent, PlanSequence received_sequence) {
+  if (was_silent) {
+    outage_end_time_ = now;
+    wait_start_time_ = RobotTime::max();
+    overdue_time_.reset();
+  }
+  if (!overdue_time_ || RobotTime{Duration{reply.send_time_ns()}} < *overdue_time_) {
+    return;
+  }
+  overdue_time_.reset();
+  const bool has_timed_out = has_wait_timed_out(now, reply);
+  const PlanSequence sent_sequence{reply.sent_sequence()};
+  const bool is_chunk_lost =
+      sent_sequence > received_sequence &&
+      (reply.pending_sequence() == sent_sequence.value || sent_sequence > lost_sequence_);
+  // A trial holds a request for long, and a move would repeat it on another brain.
+  if (!has_timed_out &&
+      (reply.trial_count() != 0 || (!is_chunk_lost && reply.pending_sequence() != 0))) {
+    return;
+  }
+  lost_sequence_ = sent_sequence;
+  context_.leases.get_detector().record_lost_request();
+  get_record().record_failure(now,
+                              is_chunk_lost || reply.pending_sequence() != 0
+                                  ? proto::PATH_FAULT_LOST_CHUNKS
+                                  : proto::PATH_FAULT_LOST_REQUESTS,
+                              has_timed_out ? FailoverDetector::kMinFailureCount : 1);
+  offer_time_ = now;
+}
+
+// Whatever the owner reports, it has had the time for several replies. A stall is its own fault.
+bool DeliveryMonitor::has_wait_timed_out(RobotTime now, const proto::ProbeReply& reply) const {
+  const Duration turnaround = timing_.get_turnaround() + 1ms * reply.planned_hold_time_ms();
+  const bool may_be_slow = reply.trial_count() != 0 || reply.planned_hold_time_ms() == 0;
+  const Duration timeout = may_be_slow ? context_.options.horizon + kMaxFailoverTime
+                                       : std::max(2 * turnaround, kMaxFailoverTime);
+  return !reply.is_stalled() && now - timeout > wait_start_time_;
+}
+
+// Link control slows the requests on a failed path, so the offers do not wait for further failures.
+void DeliveryMonitor::offer_move(RobotTime now) {
+  if (!has_failed(now)) {
+    offer_time_ = RobotTime::max();
+    return;
+  }
+  offer_time_ =
+      now + (timing_.is_coverage_critical() ? kMaxRecoveryStep : timing_.get_turnaround());
+  const int doubling_count = std::min(move_count_ - kPromptMoveCount, kMaxMoveDoublingCount);
+  if (timing_.is_coverage_critical() &&
+      (doubling_count < 0 || now >= move_time_ + kMaxFailoverTime * (1 << doubling_count))) {
+    context_.leases.get_detector().request_handover(now,
+                                                    proto::RequestSchedule::HANDOVER_IF_CAPACITY);
+  }
+}
+
+// The link's loss rate excuses more failures only while the robot is covered.
+bool DeliveryMonitor::has_failed(RobotTime now) const {
+  return get_record().get_fault() != proto::PATH_FAULT_NONE &&
+         get_record().get_failure_count() >=
+             (now < publisher_.get_coverage_end()
+                  ? context_.leases.get_detector().get_failure_threshold()
+                  : FailoverDetector::kMinFailureCount);
+}
+
+// After a lasting fallback, no standby is worse than a path that has failed.
+bool DeliveryMonitor::accepts_standby(RobotTime now, bool has_capacity) const {
+  if (now - 2 * kMaxRecoveryStep > publisher_.get_coverage_end()) {
+    return has_capacity || has_failed(now);
+  }
+  return has_capacity && !has_standby_penalty(now);
+}
+
+bool DeliveryMonitor::handle_owner_change(RobotTime now) {
+  const bool has_path_failed = has_failed(now);
+  get_record().record_departure(now, has_path_failed);
+  get_link().select_path(context_.leases.get_active_grant()->endpoint, has_path_failed);
+  wait_start_time_ = RobotTime::max();
+  overdue_time_.reset();
+  if (has_path_failed) {
+    ++move_count_;
+    move_time_ = now;
+    remaining_rejection_count_ = move_count_ <= kPromptMoveCount ? kMaxRejectionCount : 0;
+  }
+  return has_path_failed;
+}
+
+void DeliveryMonitor::handle_timeout(RobotTime now) {
+  if (now >= offer_time_) {
+    offer_move(now);
+  }
+  const Epoch epoch = context_.leases.get_standby_epoch();
+  if (remaining_rejection_count_ > 0 && epoch != rejected_epoch_ && has_standby_penalty(now)) {
+    --remaining_rejection_count_;
+    rejected_epoch_ = epoch;
+    rejection_end_time_ = now + kMaxFailoverTime;
+  }
+}
+
+bool DeliveryMonitor::needs_other_standby(RobotTime now) const {
+  return now < rejection_end_time_ && context_.leases.get_standby_epoch() == rejected_epoch_;
+}
+
+bool DeliveryMonitor::has_standby_penalty(RobotTime now) const {
+  const std::optional<HeldGrant>& standby = context_.leases.get_standby_grant();
+  const PathState* path = standby ? get_link().get_paths().find_path(standby->endpoint) : nullptr;
+  return path != nullptr && path->get_deliveries().has_penalty(now);
+}
+
+proto::PathFault DeliveryMonitor::get_fault() const {
+  const DeliveryRecord& record = get_record();
+  const bool is_repeated =
+      move_count_ > 0 || record.get_failure_count() >= FailoverDetector::kMinFailureCount;
+  const bool is_current = !context_.leases.get_detector().is_owner_silent();
+  return is_repeated && is_current && !get_link().has_queue() ? record.get_fault()
+                                                              : proto::PATH_FAULT_NONE;
+}
+
+std::string DeliveryMonitor::describe_fault() const {
+  const proto::PathFault fault = get_fault();
+  const std::optional<HeldGrant>& owner = context_.leases.get_active_grant();
+  if (fault == proto::PATH_FAULT_NONE || !owner) {
+    return {};
+  }
+  return "the path to brain " + std::to_string(owner->lease.brain_id.value) + " " +
+         std::string(describe_path_fault(fault));
+}
+
+}  // namespace fleetbrain

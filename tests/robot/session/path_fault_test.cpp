@@ -1,0 +1,163 @@
+#include "protocol/recovery_limit.h"
+#include "robot/robot_fixture.h"
+
+namespace fleetbrain {
+namespace {
+
+constexpr std::size_t kCameraBytes = 12'000;
+
+bool match_all_requests(const proto::ChunkRequest& /*request*/) { return true; }
+
+// A camera arm with the default horizon, whose ledger names the next brain as each new standby.
+class PathFaultTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    cluster.observation_bytes = kCameraBytes;
+    cluster.modify_sync_reply = [&](const proto::SyncRequest& request, proto::SyncReply& reply) {
+      const RobotStatus status = cluster.get_status();
+      if (request.standby_epoch() == 0 || request.standby_unusable()) {
+        do {
+          standby_index = (standby_index + 1) % brain_count;
+        } while (standby_index == status.owner_id.value);
+        *reply.mutable_standby_grant() = cluster.issue_grant(standby_index);
+      }
+      reply.set_move_to_standby(requests_moves && status.standby_id == BrainId{0});
+    };
+    cluster.run_for(3s);
+    start_time = cluster.get_time();
+  }
+
+  [[nodiscard]] std::uint64_t count_owner_changes() const {
+    return cluster.get_status().counters.owner_change_count;
+  }
+  [[nodiscard]] proto::LinkReport get_link_report() const {
+    return cluster.find_messages(kSyncCase).back().message.sync_request().link();
+  }
+
+  ScriptedCluster cluster{[] {
+    RobotOptions options = make_test_options();
+    options.horizon = 800ms;
+    return options;
+  }()};
+  RobotTime start_time;
+  std::uint32_t brain_count = 4;
+  std::uint32_t standby_index = 1;
+  bool requests_moves = false;
+};
+
+TEST_F(PathFaultTest, LostRequestsMoveTheRobotWithoutFallbackOrDegradation) {
+  cluster.brains[0].loses_request = match_all_requests;
+  cluster.run_for(2500ms);
+  EXPECT_EQ(cluster.get_status().owner_id, BrainId{1});
+  EXPECT_EQ(cluster.count_fallback_ticks(start_time), 0);
+  EXPECT_EQ(get_link_report().degradation(), proto::LINK_DEGRADATION_NONE);
+}
+
+TEST_F(PathFaultTest, LostChunksMoveTheRobotWithoutFallback) {
+  cluster.brains[0].loses_chunk = match_all_requests;
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.get_status().owner_id, BrainId{1});
+  EXPECT_EQ(cluster.count_fallback_ticks(start_time), 0);
+}
+
+TEST_F(PathFaultTest, LateChunksMoveTheRobot) {
+  cluster.brains[0].modify_reply = [](const auto& /*request*/, proto::DownlinkMessage& reply) {
+    refuse_request(reply, proto::GoLocal::REASON_DEADLINE);
+    reply.mutable_go_local()->set_is_link_fault(true);
+  };
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.get_status().owner_id, BrainId{1});
+}
+
+TEST_F(PathFaultTest, AnOwnerThatOnlyReportsPendingRequestsIsLeft) {
+  cluster.brains[0].schedule.set_planned_hold_time_ms(30);
+  cluster.brains[0].hold_time = 1h;
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.get_status().owner_id, BrainId{1});
+}
+
+TEST_F(PathFaultTest, OccasionalLossesKeepTheOwner) {
+  cluster.brains[0].loses_request = [](const proto::ChunkRequest& request) {
+    return request.sequence() % 10 < 2;
+  };
+  cluster.run_for(20s);
+  EXPECT_EQ(count_owner_changes(), 0);
+  EXPECT_EQ(cluster.count_fallback_ticks(start_time), 0);
+}
+
+TEST_F(PathFaultTest, TheRobotPassesTwoBadPathsWithinTheRecoveryLimit) {
+  cluster.brains[0].loses_request = cluster.brains[1].loses_request = match_all_requests;
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.get_status().owner_id, BrainId{2});
+  EXPECT_EQ(cluster.count_fallback_ticks(start_time + kRecoveryTimeLimit), 0);
+}
+
+TEST_F(PathFaultTest, AFullStandbyIsBetterThanAPathWithoutChunks) {
+  cluster.brains[0].loses_request = match_all_requests;
+  cluster.brains[1].has_capacity = false;
+  cluster.run_for(kRecoveryTimeLimit);
+  EXPECT_EQ(cluster.get_status().owner_id, BrainId{1});
+}
+
+TEST_F(PathFaultTest, TheLedgerCannotMoveTheRobotBackDuringThePenalty) {
+  brain_count = 2;
+  cluster.brains[0].loses_request = match_all_requests;
+  cluster.run_for(2s);
+  requests_moves = true;
+  cluster.run_for(25s);
+  EXPECT_EQ(count_owner_changes(), 1);
+  EXPECT_LE(cluster.get_status().standby_epoch, Epoch{5});
+  cluster.brains[0].loses_request = nullptr;
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.get_status().owner_id, BrainId{0});
+}
+
+TEST_F(PathFaultTest, AStandbyWithAFailedPathIsReplaced) {
+  standby_index = 3;
+  cluster.brains[0].loses_request = match_all_requests;
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.get_status().standby_id, BrainId{2});
+}
+
+TEST_F(PathFaultTest, AFaultOfAllPathsBacksOffAndIsNotReportedAsCongestion) {
+  for (ScriptedBrain& brain : cluster.brains) {
+    brain.loses_request = match_all_requests;
+  }
+  cluster.run_for(30s);
+  EXPECT_LE(count_owner_changes(), 9);
+  EXPECT_LE(cluster.find_messages(kRequestCase, start_time).size(), 300);
+  EXPECT_EQ(get_link_report().path_fault(), proto::PATH_FAULT_LOST_REQUESTS);
+  EXPECT_EQ(get_link_report().degradation(), proto::LINK_DEGRADATION_NONE);
+  EXPECT_NE(cluster.get_status().refusal.find("passes probes, but loses requests"),
+            std::string::npos);
+  for (ScriptedBrain& brain : cluster.brains) {
+    brain.loses_request = nullptr;
+  }
+  cluster.run_for(kRecoveryTimeLimit);
+  EXPECT_EQ(cluster.ticks.back().source, CommandSource::kChunk);
+  EXPECT_EQ(cluster.get_status().refusal, "");
+}
+
+TEST_F(PathFaultTest, TheFirstChunkOfADistantStandbyIsInTime) {
+  cluster.brains[1].route_delay = 40ms;
+  cluster.brains[0].is_silent = true;
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.get_status().owner_id, BrainId{1});
+  EXPECT_EQ(cluster.get_status().counters.late_chunk_count, 0);
+  EXPECT_EQ(cluster.count_fallback_ticks(start_time), 0);
+}
+
+TEST_F(PathFaultTest, LostSmallRequestsRaiseTheEvidenceForAFailover) {
+  cluster.observation_bytes = 0;
+  cluster.brains[0].loses_request = [](const proto::ChunkRequest& request) {
+    return request.sequence() % 3 == 0;
+  };
+  cluster.run_for(10s);
+  const RobotTime fault_time = cluster.get_time();
+  cluster.brains[0].is_silent = true;
+  ASSERT_TRUE(cluster.run_until([&] { return count_owner_changes() == 1; }));
+  EXPECT_GE(cluster.find_messages(kProbeCase, fault_time).size(), 2 * 8);
+}
+
+}  // namespace
+}  // namespace fleetbrain
