@@ -34,9 +34,18 @@ constexpr std::array<std::string_view, proto::GoLocal::Reason_ARRAYSIZE> kRefusa
     "the policy has no valid chunk for its input",
     "it is quarantined, because its input makes the policy fail"};
 
+// Indexed by PathFault.
+constexpr std::array<std::string_view, proto::PathFault_ARRAYSIZE> kPathFaultReasons = {
+    "", "the path to its brain loses requests but no probes: check its MTU and policers",
+    "the path to its brain loses chunks but no probes: check its MTU and policers",
+    "the path to its brain delivers chunks too late"};
+
 // Why the robot is not under cloud control; empty if it is. `state` is a RobotStatus or a
 // RobotEvent.
 std::string_view get_local_reason(const auto& state) {
+  if (state.path_fault() != proto::PATH_FAULT_NONE) {
+    return get_enum_name(kPathFaultReasons, state.path_fault());
+  }
   if (state.is_link_fault()) {
     return "its link is congested: the access point lacks airtime for its requests and replies";
   }

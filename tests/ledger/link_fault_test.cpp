@@ -25,5 +25,14 @@ TEST_F(LinkFaultTest, TimelineNamesTheLinkOnlyForWhatCongestionCanCause) {
   EXPECT_FALSE(report_refusal(GoLocal::REASON_POLICY_FAILURE, proto::LINK_DEGRADATION_SHEDDING));
 }
 
+TEST_F(LinkFaultTest, StatusAndTimelineNameAPathFault) {
+  robot.state.mutable_link()->set_path_fault(proto::PATH_FAULT_LOST_REQUESTS);
+  EXPECT_FALSE(report_refusal(proto::GoLocal::REASON_UNSPECIFIED, proto::LINK_DEGRADATION_NONE));
+  EXPECT_EQ(get_robot(1).path_fault(), proto::PATH_FAULT_LOST_REQUESTS);
+  EXPECT_EQ(get_robot(1).events().rbegin()->path_fault(), proto::PATH_FAULT_LOST_REQUESTS);
+  EXPECT_FALSE(report_refusal(proto::GoLocal::REASON_SHED, proto::LINK_DEGRADATION_NONE));
+  EXPECT_EQ(get_robot(1).path_fault(), proto::PATH_FAULT_NONE);
+}
+
 }  // namespace
 }  // namespace fleetbrain

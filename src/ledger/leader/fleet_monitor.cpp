@@ -41,15 +41,24 @@ proto::RobotMode get_reported_mode(const proto::SyncRequest& sync) {
   }
 }
 
-// Congestion loses replies, delays requests beyond their deadline, or stops the robot from sending.
+// A network loses replies, delays requests beyond their deadline, or stops the robot from sending.
 // Every other refusal is the brain's own decision.
-bool is_link_fault(proto::RobotMode mode, proto::GoLocal::Reason reason,
-                   const std::optional<proto::LinkReport>& link) {
-  return link && link->degradation() != proto::LINK_DEGRADATION_NONE &&
-         (mode == ROBOT_MODE_STARTING || mode == ROBOT_MODE_NO_REPLY ||
+bool may_be_network_fault(proto::RobotMode mode, proto::GoLocal::Reason reason) {
+  return (mode == ROBOT_MODE_STARTING || mode == ROBOT_MODE_NO_REPLY ||
           mode == ROBOT_MODE_REFUSED) &&
          (reason == proto::GoLocal::REASON_UNSPECIFIED ||
           reason == proto::GoLocal::REASON_DEADLINE);
+}
+
+bool is_link_fault(proto::RobotMode mode, proto::GoLocal::Reason reason,
+                   const std::optional<proto::LinkReport>& link) {
+  return link && link->degradation() != proto::LINK_DEGRADATION_NONE &&
+         may_be_network_fault(mode, reason);
+}
+
+proto::PathFault get_path_fault(proto::RobotMode mode, proto::GoLocal::Reason reason,
+                                const std::optional<proto::LinkReport>& link) {
+  return link && may_be_network_fault(mode, reason) ? link->path_fault() : proto::PATH_FAULT_NONE;
 }
 
 // Reorders `values`.
@@ -294,7 +303,9 @@ FleetMonitor::RobotView& FleetMonitor::refresh_view(BrainTime now, RobotId robot
 void FleetMonitor::set_mode(RobotId robot_id, RobotView& view, proto::RobotMode mode,
                             proto::GoLocal::Reason reason) {
   const bool has_link_fault = is_link_fault(mode, reason, view.link);
-  if (view.mode == mode && view.reason == reason && view.is_link_fault == has_link_fault) {
+  const proto::PathFault path_fault = get_path_fault(mode, reason, view.link);
+  if (view.mode == mode && view.reason == reason && view.is_link_fault == has_link_fault &&
+      view.path_fault == path_fault) {
     return;
   }
   const proto::RobotRecord& robot = context_.state.get_robots().get_robot(robot_id);
@@ -303,6 +314,7 @@ void FleetMonitor::set_mode(RobotId robot_id, RobotView& view, proto::RobotMode 
   view.mode = mode;
   view.reason = reason;
   view.is_link_fault = has_link_fault;
+  view.path_fault = path_fault;
   if (mode == ROBOT_MODE_CLOUD) {
     exceptional_robot_ids_.erase(robot_id);
   } else {
@@ -318,6 +330,7 @@ void FleetMonitor::set_mode(RobotId robot_id, RobotView& view, proto::RobotMode 
   event.set_mode(mode);
   event.set_go_local_reason(reason);
   event.set_is_link_fault(has_link_fault);
+  event.set_path_fault(path_fault);
   event.set_is_start_unknown(is_start_unknown);
 }
 
@@ -384,6 +397,7 @@ proto::RobotStatus FleetMonitor::describe_robot(BrainTime now, RobotId robot_id,
   }
   quarantines_.describe_quarantine(now, status);
   status.set_is_link_fault(is_link_fault(status.mode(), view.reason, view.link));
+  status.set_path_fault(get_path_fault(status.mode(), view.reason, view.link));
   status.set_sdk_version(robot.sdk_version());
   status.set_labels(robot.labels());
   if (const proto::Task* task = context_.state.get_tasks().find_robot_task(robot_id)) {

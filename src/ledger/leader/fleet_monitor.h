@@ -60,6 +60,7 @@ class FleetMonitor {
     proto::RobotMode mode = proto::ROBOT_MODE_UNKNOWN;
     proto::GoLocal::Reason reason = proto::GoLocal::REASON_UNSPECIFIED;
     bool is_link_fault = false;
+    proto::PathFault path_fault = proto::PATH_FAULT_NONE;
     std::string access_point;
     std::optional<proto::LinkReport> link;
     std::vector<proto::RobotEvent> mode_changes;
