@@ -112,9 +112,9 @@ struct TaskConfig {
   std::uint32_t max_queued_tasks = 200'000;  // Per site.
   Duration permit_duration = 5s;
   std::optional<Duration> max_permit_duration;
-  // A task may be purged this long after it has closed, which bounds the store's size. Absent by
-  // default, because a purged id can run again. Set it once the warehouse system never resubmits an
-  // id that late (journal/decisions/ledger/retention.md).
+  // A task may be purged this long after it has closed, which saves disk space. Absent by default,
+  // because a purged task can be read only from its archive
+  // (journal/decisions/ledger/retention.md).
   std::optional<std::chrono::days> retention;
 
   // A site commits this value once, and limits its permits to it from then on.

@@ -61,7 +61,7 @@ max_returns = {}  # A task fails after this many attempts that ended without a g
 max_queued_tasks = {}  # Per site. Further tasks are refused with status 429.
 permit_duration_s = {}  # How long a robot may take from requesting a permit to closing its gripper.
 {}  # Limits permit_duration_s. Each site keeps its first value for good.
-{}  # `ledger archive` purges older closed tasks, whose ids can then run again. Default: never.
+{}  # `ledger archive` purges older closed tasks, whose ids stay in use. Default: never.
 )",
       tasks.max_attempts, tasks.max_returns, tasks.max_queued_tasks,
       to_seconds(tasks.permit_duration),

@@ -36,7 +36,7 @@ TEST_F(RetentionRoutesTest, NothingIsPurgedByDefault) {
   get_json(kTasksPath + "/a");
 }
 
-TEST_F(RetentionRoutesTest, IdIsRefusedForTheRetentionPeriodAfterItsTaskHasClosed) {
+TEST_F(RetentionRoutesTest, TaskIsKeptForTheRetentionPeriodAfterItHasClosed) {
   enable_retention();
   submit_task("a");
   site.wall_start += 100h;
@@ -51,24 +51,20 @@ TEST_F(RetentionRoutesTest, IdIsRefusedForTheRetentionPeriodAfterItsTaskHasClose
   EXPECT_EQ(list_values(kExpiredPath, "tasks", "id"), json::array({"a"}));
   EXPECT_EQ(purge_tasks({"a", "a", "missing"}), 1);
   EXPECT_EQ(list_values(kTasksPath + "?state=cancelled", "tasks", "id"), json::array());
-  submit_task("a");
+  post_json(kTasksPath, R"({"id":"a"})", 200);
   EXPECT_EQ(purge_tasks({"a"}), 0);
   EXPECT_EQ(site.replay_log(1), site.store.values);
 }
 
-// A robot answers an attempt that it has finished with that outcome, and moves no item.
-TEST_F(RetentionRoutesTest, ResubmittedIdRepeatsNoAttemptOfItsPurgedTask) {
+TEST_F(RetentionRoutesTest, PurgedIdIsADuplicateOrAConflict) {
   enable_retention();
-  submit_task("a");
-  const proto::AttemptKey purged_key = robot.start_task();
-  robot.report_outcome(purged_key, proto::Outcome::KIND_PICKED);
+  pick_task("a");
   site.wall_start += 49h;
   ASSERT_EQ(purge_tasks({"a"}), 1);
   site.crash_leader();
-  submit_task("a");
-  EXPECT_GT(robot.start_task().attempt(), purged_key.attempt());
-  robot.report_outcome(purged_key, proto::Outcome::KIND_PICKED);
-  EXPECT_NE(get_json(kTasksPath + "/a")["state"], "picked");
+  EXPECT_EQ(post_json(kTasksPath, R"({"id":"a"})", 200)["state"], "picked");
+  post_json(kTasksPath, R"({"id":"a","payload":1})", 409);
+  EXPECT_EQ(list_values(kTasksPath, "tasks", "id"), json::array());
 }
 
 TEST_F(RetentionRoutesTest, FeedRefusesACursorThatWouldSkipAPurgedPick) {

@@ -43,6 +43,9 @@ inline proto::LedgerRequest make_submit_request(const std::string& id,
 // at every command reaches the leader's state.
 class LedgerFixture : public testing::Test {
  protected:
+  explicit LedgerFixture(std::uint32_t ledger_version = kMaxLedgerVersion)
+      : site(make_site_config(), ledger_version) {}
+
   void SetUp() override {
     robot.boot_robot();
     other_robot.boot_robot();

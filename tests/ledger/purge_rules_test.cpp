@@ -1,5 +1,6 @@
 // The rules that keep purges and recoveries from losing a pick, or from counting it twice.
 
+#include "ledger/released_ids/released_tasks.h"
 #include "ledger/state/recovery.h"
 #include "ledger/state/task_retention.h"
 #include "task_transition_fixture.h"
@@ -94,6 +95,7 @@ TEST_F(PurgeRuleTest, ARepeatedDoubtDoesNotRecreateAPurgedTask) {
 }
 
 TEST_F(PurgeRuleTest, RecordsTheHighestPurgedPositionOfEachGeneration) {
+  command.set_format_version(kLedgerVersion4);
   restore_ledger();
   end_hold();
   for (int count = 0; count < 2; ++count) {

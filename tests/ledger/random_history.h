@@ -16,6 +16,8 @@ namespace fleetbrain {
 // resolutions, purges, clock steps, restores of any earlier state, and repeated reports.
 class RandomHistory {
  public:
+  static constexpr std::uint32_t kTaskCount = 5;
+
   RandomHistory(std::uint64_t seed, std::uint32_t ledger_version)
       : random_(seed), ledger_version_(ledger_version) {
     backups_.push_back(store_);
@@ -98,7 +100,6 @@ class RandomHistory {
   }
 
  private:
-  static constexpr std::uint32_t kTaskCount = 5;
   static constexpr std::uint32_t kRobotCount = 2;
   static constexpr std::int64_t kRetentionMs = 86'400'000;
 

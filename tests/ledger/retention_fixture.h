@@ -9,6 +9,8 @@ using std::chrono::days;
 
 class RetentionTest : public LedgerFixture {
  protected:
+  using LedgerFixture::LedgerFixture;
+
   void SetUp() override {
     LedgerFixture::SetUp();
     set_task_config({.retention = days(30)});
@@ -27,7 +29,7 @@ class RetentionTest : public LedgerFixture {
     *robot.state.add_outcomes() = outcome;
     robot.send_sync();
   }
-  std::uint32_t purge_task(const std::string& id) {
+  virtual std::uint32_t purge_task(const std::string& id) {
     proto::LedgerRequest request;
     request.mutable_purge_tasks()->add_ids(id);
     const LedgerResponse response = site.call_ledger(request);
@@ -41,7 +43,7 @@ class RetentionTest : public LedgerFixture {
     EXPECT_EQ(purge_task(id), 1);
     return backup;
   }
-  void restore_backup(const MemoryStateStore& backup) {
+  virtual void restore_backup(const MemoryStateStore& backup) {
     checks_replay = false;
     site.restore_backup(backup);
     robot.boot_with_journal();

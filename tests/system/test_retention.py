@@ -49,3 +49,8 @@ def test_archive_holds_each_purged_task(create_cluster: Callable[..., LocalClust
     cluster.restore_site(tmp_path / "backup")
     assert [task["id"] for task in cluster.run_json_command("task", "list", "north")] == [
         "open", "recent"]
+    results = cluster.send_request("POST", TASKS_PATH, {"tasks": [
+        {"id": "old-000", "payload": {"bin": "old-000"}}, {"id": "old-001"},
+    ]}).parse_json()["results"]
+    assert [(result["status"], result.get("state")) for result in results] == [
+        (200, "cancelled"), (409, None)]

@@ -42,13 +42,6 @@ void CommandQueue::raise_ledger_version(BrainTime now, const TaskConfig& config)
   }
 }
 
-void CommandQueue::commit_wall_time(const TaskConfig& config) {
-  if (ledger_version_ >= kLedgerVersion4 && batches_.empty() && sent_batches_.empty()) {
-    batches_.emplace_back();
-    flush_requests(config);
-  }
-}
-
 void CommandQueue::submit_operation(const proto::Operation& operation, LedgerCallback callback,
                                     BrainTime flush_deadline) {
   flush_deadline_ = std::min(flush_deadline_, flush_deadline);
@@ -102,12 +95,7 @@ void CommandQueue::flush_requests(const TaskConfig& config) {
     if (ledger_version_ >= kLedgerVersion4 && site_.ledger_id() == 0) {
       command.set_ledger_id(new_ledger_id_);
     }
-    if (ledger_version_ >= kLedgerVersion4 && config.retention) {
-      const std::int64_t expired_before_ms = command.time_ms() - *config.retention / 1ms;
-      if (site_.has_hold() || expired_before_ms < site_.resume_expired_before_ms()) {
-        command.set_expired_before_ms(expired_before_ms);
-      }
-    }
+    command.set_has_tombstones(site_.tombstone_count() > 0);
     if (ledger_version_ >= kLedgerVersion4 && site_.has_hold() &&
         purge_record_.ByteSizeLong() > 0) {
       *command.mutable_purge_record() = purge_record_;

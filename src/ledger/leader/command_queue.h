@@ -31,8 +31,6 @@ class CommandQueue {
   [[nodiscard]] std::uint32_t get_ledger_version() const { return ledger_version_; }
   // Commits a higher version if every member supports one. Queued operations keep their version.
   void raise_ledger_version(BrainTime now, const TaskConfig& config);
-  // Commits a command without operations, unless a request is in progress.
-  void commit_wall_time(const TaskConfig& config);
 
   // `callback` gets the operation's response after it has been applied. The operation can wait for
   // others until `flush_deadline`.

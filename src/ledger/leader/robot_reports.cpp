@@ -1,6 +1,6 @@
 #include "ledger/leader/robot_reports.h"
 
-#include "ledger/state/purged_outcomes.h"
+#include "ledger/released_ids/released_outcomes.h"
 #include "ledger/state/state_records.h"
 
 namespace fleetbrain {
@@ -81,7 +81,7 @@ void add_saved_outcomes(const SiteState& state, const proto::RobotCall& call,
                         proto::SyncReply& reply) {
   for (const proto::Outcome& outcome : call.sync_request().outcomes()) {
     const auto task = outcome.kind() == proto::Outcome::KIND_PICKED
-                          ? state.get_tasks().find_task(outcome.key().task_id())
+                          ? state.get_tasks().find_known_task(outcome.key().task_id())
                           : std::nullopt;
     if (task && is_open_attempt_of_another_robot(*task, outcome.key(), RobotId{call.robot_id()})) {
       continue;

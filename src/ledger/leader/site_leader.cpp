@@ -68,12 +68,6 @@ void SiteLeader::handle_timeout(BrainTime now) {
   if (now >= sweep_time_) {
     sweep_time_ = now + AttemptTimers::kSweepInterval;
     context_.commands.raise_ledger_version(now, context_.config->tasks);
-    // Otherwise a slow clock that is ahead of an idle site's newest command would go unnoticed.
-    if (context_.config->tasks.retention &&
-        context_.state.get_history().get_clock().is_command_due(
-            to_unix_milliseconds(context_.host.get_wall_time()))) {
-      context_.commands.commit_wall_time(context_.config->tasks);
-    }
     timers_.expire_attempts(now);
     monitor_.sample_fleet(now);
   }
@@ -330,11 +324,11 @@ void SiteLeader::record_action(const LedgerRequest& call, LedgerCallback callbac
 void SiteLeader::handle_retention_request(BrainTime now, const LedgerRequest& call,
                                           LedgerCallback callback) {
   const std::optional<std::chrono::days> retention = context_.config->tasks.retention;
-  if (!retention || context_.commands.get_ledger_version() < kLedgerVersion3) {
+  if (!retention || context_.commands.get_ledger_version() < kLedgerVersion5) {
     return callback(
         now, make_error_response(
                  LedgerResponse::STATUS_CONFLICT,
-                 retention ? "retention needs ledger_version=3; upgrade every replica of the site"
+                 retention ? "retention needs ledger_version=5; upgrade every replica of the site"
                            : "tasks.retention_days is not set, so the site keeps every task"));
   }
   const proto::ListExpiredTasksRequest& list = call.list_expired_tasks();
@@ -348,13 +342,11 @@ void SiteLeader::handle_retention_request(BrainTime now, const LedgerRequest& ca
     return context_.commands.submit_operation(operation, std::move(callback));
   }
   context_.commands.confirm_read(
-      [this, after_id = list.after_id(), closed_before_ms,
-       now_ms = std::max(leader_time_ms, client_time_ms),
-       callback = std::move(callback)](BrainTime time, LedgerResponse response) {
+      [this, after_id = list.after_id(), closed_before_ms, callback = std::move(callback)](
+          BrainTime time, LedgerResponse response) {
         if (is_ok(response)) {
-          *response.mutable_task_page() =
-              list_expired_tasks(context_.state.get_tasks(), context_.state.get_history(), after_id,
-                                 closed_before_ms, now_ms);
+          *response.mutable_task_page() = list_expired_tasks(
+              context_.state.get_tasks(), context_.state.get_history(), after_id, closed_before_ms);
         }
         callback(time, std::move(response));
       });

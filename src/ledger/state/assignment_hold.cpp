@@ -4,10 +4,10 @@
 
 #include <set>
 
+#include "ledger/released_ids/released_tasks.h"
 #include "ledger/state/responses.h"
 #include "ledger/state/task_attempts.h"
 #include "ledger/state/task_operator_actions.h"
-#include "ledger/state/task_retention.h"
 #include "ledger/state/unreported_attempts.h"
 
 namespace fleetbrain {

@@ -72,8 +72,9 @@ const AttemptRecord* find_attempt_record(const proto::Task& task, std::uint64_t 
 
 bool may_have_attempt(const proto::Task& task, std::uint64_t attempt) {
   // A full list has dropped its oldest records, and ledger version 2 kept none.
-  const bool may_lack_records = task.attempts_size() == kMaxAttemptRecordCount ||
-                                (task.attempts().empty() && !task.has_assign_delay_ms());
+  const bool may_lack_records =
+      task.attempts_size() == kMaxAttemptRecordCount ||
+      (task.attempts().empty() && !task.has_assign_delay_ms() && !task.has_content_fingerprint());
   return attempt == task.attempt() || attempt == task.picked_attempt() ||
          find_attempt_record(task, attempt) != nullptr ||
          (may_lack_records && attempt < task.attempt());

@@ -1,7 +1,7 @@
 #include "ledger/state/recovery.h"
 
+#include "ledger/released_ids/released_tasks.h"
 #include "ledger/state/state_records.h"
-#include "ledger/state/task_retention.h"
 #include "ledger/state/unreported_attempts.h"
 
 namespace fleetbrain {

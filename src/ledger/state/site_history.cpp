@@ -298,6 +298,10 @@ void SiteHistory::flush_record() {
   }
 }
 
+std::optional<proto::Pick> SiteHistory::find_pick(std::uint64_t sequence) const {
+  return read_record<proto::Pick>(store_, make_key(KeyPrefix::kPick, sequence));
+}
+
 proto::FeedCursor SiteHistory::make_cursor(std::uint64_t sequence) const {
   proto::FeedCursor cursor;
   cursor.set_sequence(sequence);

@@ -3,7 +3,7 @@
 #include <cstdint>
 
 #include "fleetbrain/result.h"
-#include "ledger/state/clock_history.h"
+#include "ledger/released_ids/clock_history.h"
 #include "ledger/state/site_host.h"
 #include "proto/site_state.pb.h"
 
@@ -42,6 +42,7 @@ class SiteHistory {
   [[nodiscard]] proto::CountsReply read_counts(const proto::ReadCountsRequest& request) const;
   // Sets status.hours().
   void count_hourly_picks(std::int64_t time_ms, proto::SiteStatus& status) const;
+  [[nodiscard]] std::optional<proto::Pick> find_pick(std::uint64_t sequence) const;
   [[nodiscard]] proto::FeedCursor make_cursor(std::uint64_t sequence) const;
 
   // The remaining methods may be called only while a command is applied.

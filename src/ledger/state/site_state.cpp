@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <google/protobuf/arena.h>
 
+#include "ledger/released_ids/released_tasks.h"
 #include "ledger/state/assignment_hold.h"
 #include "ledger/state/responses.h"
 #include "ledger/state/state_records.h"
@@ -100,6 +101,9 @@ std::vector<std::string> list_submission_keys(std::string_view command_bytes) {
     for (const proto::Operation& operation : command.operations()) {
       for (const proto::Task& task : operation.submit_tasks().tasks()) {
         keys.push_back(make_key(KeyPrefix::kClosedTask, task.id()));
+        if (command.has_tombstones()) {
+          keys.push_back(make_tombstone_key(task.id()));
+        }
       }
     }
   }
@@ -111,7 +115,11 @@ CommandResult SiteState::apply_command(std::string_view bytes) {
   proto::Command& command = *google::protobuf::Arena::CreateMessage<proto::Command>(&arena);
   parse_command(bytes, command);
   if (command.format_version() > get_ledger_version()) {
-    history_.modify_record().set_format_version(command.format_version());
+    proto::SiteRecord& site = history_.modify_record();
+    site.set_format_version(command.format_version());
+    if (command.format_version() >= kLedgerVersion5) {
+      site.clear_resume_expired_before_ms();  // It is an estimate by a clock.
+    }
   }
   if (command.permit_duration_ns() != 0 &&
       command.permit_duration_ns() != history_.get_record().permit_duration_ns()) {
@@ -127,7 +135,7 @@ CommandResult SiteState::apply_command(std::string_view bytes) {
     history_.modify_record().set_confirmed_event_count(command.confirmed_event_count());
   }
   TaskTransaction transaction{tasks_, history_, robots_, command, recovery_record_, events_};
-  if (transaction.has_version_4()) {
+  if (command.format_version() == kLedgerVersion4) {
     history_.record_time(command.time_ms());
   }
   if (command.has_purge_record()) {

@@ -2,6 +2,7 @@
 
 #include <endian.h>
 
+#include "protocol/keys.h"
 #include "support/common/bytes.h"
 
 namespace fleetbrain {
@@ -23,6 +24,15 @@ std::uint64_t get_key_number(std::string_view key) {
   key.remove_prefix(1);
   CHECK(consume_fields(key, number));
   return be64toh(number);
+}
+
+std::string make_tombstone_key(std::string_view task_id) {
+  const SecretKey hash = derive_key({}, "task id", task_id);
+  return make_key(KeyPrefix::kTombstone).append(hash.begin(), hash.begin() + 12);
+}
+
+std::uint64_t hash_stored_text(std::string_view text) {
+  return get_key_number(make_tombstone_key(text));
 }
 
 void scan_prefix(StateStore& store, std::string_view begin_key,

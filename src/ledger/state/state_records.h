@@ -37,13 +37,18 @@ enum class KeyPrefix : char {
   kAuditEntry = 'u',   // Sequence -> AuditEntry.
   kResolution = 'v',   // RecoveryRecord.Resolution -> nothing.
   kWrite = 'w',        // Operation.write_id -> WriteRecord.
-  kTombstone = 'x',    // Task id -> TaskTombstone.
+  kReleasedId = 'x',   // Task id -> ReleasedId.
+  kTombstone = 'y',    // Hash of a task id -> a few fields of its Task.
   kWriteSlot = 'z',    // Index in the ring buffer of the newest writes -> Operation.write_id.
 };
 
 std::string make_key(KeyPrefix prefix, std::string_view suffix = {});
 std::string make_key(KeyPrefix prefix, std::uint64_t number);
 std::uint64_t get_key_number(std::string_view key);
+// Holds 96 bits of the id's hash: among 10^10 ids, two collide with a probability below 10^-9.
+std::string make_tombstone_key(std::string_view task_id);
+// A hash that is equal on every platform and in every release.
+std::uint64_t hash_stored_text(std::string_view text);
 
 // Visits the keys from `begin_key` on that share its prefix.
 void scan_prefix(StateStore& store, std::string_view begin_key, const StateStore::Visitor& visitor);

@@ -2,9 +2,9 @@
 
 #include <fmt/core.h>
 
+#include "ledger/released_ids/released_tasks.h"
 #include "ledger/state/attempt_history.h"
 #include "ledger/state/responses.h"
-#include "ledger/state/task_retention.h"
 #include "ledger/state/task_submission.h"
 #include "ledger/state/unreported_attempts.h"
 
@@ -118,7 +118,7 @@ void repeat_resolution(TaskTransaction& transaction,
       !is_reused_id(transaction.history, task, chosen->attempt());
   if (!is_open(task.state()) && !is_retryable(task) && !is_resolved_after_cancellation) {
     transaction.history.reconcile_pick(task.pick_sequence(), erased_pick);
-    if (transaction.has_version_4()) {
+    if (transaction.has_version_4() && transaction.tasks.find_task(task.id())) {
       retain_resolved_task(transaction, std::move(task), *chosen);
     }
     return;

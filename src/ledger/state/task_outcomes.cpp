@@ -1,10 +1,10 @@
 #include "ledger/state/task_outcomes.h"
 
+#include "ledger/released_ids/released_outcomes.h"
+#include "ledger/released_ids/released_tasks.h"
 #include "ledger/state/attempt_history.h"
-#include "ledger/state/purged_outcomes.h"
 #include "ledger/state/retry_policy.h"
 #include "ledger/state/task_attempts.h"
-#include "ledger/state/task_retention.h"
 #include "ledger/state/unreported_attempts.h"
 
 namespace fleetbrain {
@@ -13,14 +13,31 @@ namespace {
 using enum proto::TaskState;
 using proto::Outcome;
 
-enum class OutcomeTarget : std::uint8_t {
+// What a robot's report changes. From kNone on, nothing.
+enum class OutcomeEffect : std::uint8_t {
+  kEndAttempt,    // The ordinary case: it ends the robot's current attempt.
+  kLateReport,    // An operator or a restore has closed the attempt.
+  kUnknownPick,   // A restore has erased the task.
+  kErasedDoubt,   // A restore has erased an attempt that may have moved the item.
+  kSecondPick,    // A restore has erased a pick of a task that has another one.
+  kListDoubt,     // The task is in doubt already, and its history lacks this attempt.
+  kAddDetails,    // The ledger has ended the attempt without its details.
+  kAddPositions,  // An erased history has published the task's pick.
+  kEarlierTask,   // It is of a purged task, whose id was released.
+  kLaterTask,     // An erased history has released the id, and has used it again.
   kNone,
-  kCurrentAttempt,
-  kLateAttempt,
-  kUnknownTask,
-  kErasedDoubt,       // A restore has erased an attempt that may have moved the item.
-  kErasedSecondPick,  // A restore has erased a pick of a task that has another one.
+  kRepeatOfEarlierTask,
 };
+
+bool is_known_outcome(const Outcome& outcome) {
+  return outcome.kind() == Outcome::KIND_PICKED || outcome.kind() == Outcome::KIND_FAILED ||
+         outcome.kind() == Outcome::KIND_PERMIT_UNUSED;
+}
+
+bool is_current_attempt(const proto::Task& task, RobotId robot_id, const Outcome& outcome) {
+  return is_open(task.state()) && task.attempt() == outcome.key().attempt() &&
+         task.has_robot_id() && task.robot_id() == robot_id.value;
+}
 
 // Whether the pick of `attempt` was made before a restore, and the task's record does not show it.
 // That includes a task that the restore erased, and that was then submitted again.
@@ -35,57 +52,118 @@ bool is_unrecorded_pick(const proto::Task& task, std::uint64_t attempt, std::uin
          (was_picked_later && task.alarm() != proto::ALARM_PICKED_TWICE);
 }
 
-// For an outcome of an earlier generation, of an attempt that `task` has no record of.
-OutcomeTarget classify_erased_outcome(const proto::Task& task, const Outcome& outcome) {
+// Both are for an outcome of an earlier generation, of an attempt that `task` has no record of. A
+// failure settles nothing, because a further attempt may have followed.
+bool is_erased_doubt(const proto::Task& task, const Outcome& outcome) {
   const std::uint64_t attempt = outcome.key().attempt();
   // A cancellation after the restore did not know of the attempt.
   const bool is_cancelled_later = task.state() == TASK_STATE_CANCELLED &&
                                   !task.has_recovery_record() &&
                                   get_attempt_generation(attempt) < task.close_generation();
   // The restore may have erased the retry of a failed task too.
-  if (outcome.kind() == Outcome::KIND_UNKNOWN &&
-      (task.state() <= TASK_STATE_ASSIGNED || is_retryable(task) || is_cancelled_later) &&
-      !precedes_restore(task, attempt)) {
-    return OutcomeTarget::kErasedDoubt;
-  }
-  const bool has_other_pick = task.has_robot_id()
-                                  ? attempt != get_picked_attempt(task)
-                                  : is_resolution_confirmed_by_other_attempt(task, attempt);
-  const bool is_second_pick = outcome.kind() == Outcome::KIND_PICKED && has_other_pick &&
-                              task.alarm() != proto::ALARM_PICKED_TWICE;
-  // A failure from before a restore settles nothing, because a further attempt may have followed.
-  return is_second_pick ? OutcomeTarget::kErasedSecondPick : OutcomeTarget::kNone;
+  return outcome.kind() == Outcome::KIND_UNKNOWN &&
+         (task.state() <= TASK_STATE_ASSIGNED || is_retryable(task) || is_cancelled_later) &&
+         !precedes_restore(task, attempt);
 }
 
-OutcomeTarget classify_outcome(const std::optional<proto::Task>& task, std::uint32_t generation,
-                               RobotId robot_id, const Outcome& outcome) {
+bool is_second_pick(const proto::Task& task, const Outcome& outcome) {
+  const std::uint64_t attempt = outcome.key().attempt();
+  return outcome.kind() == Outcome::KIND_PICKED && task.alarm() != proto::ALARM_PICKED_TWICE &&
+         (task.has_robot_id() ? attempt != get_picked_attempt(task)
+                              : is_resolution_confirmed_by_other_attempt(task, attempt));
+}
+
+// Whether `outcome` has a position at which an erased history has published the task's pick.
+bool has_discarded_position(const SiteHistory& history, const std::optional<proto::Task>& task,
+                            const Outcome& outcome) {
+  return task && task->pick_sequence() != 0 &&
+         std::ranges::any_of(outcome.feed_positions(), [&](const proto::LedgerPosition& position) {
+           return history.make_cursor(position.pick_count()).generation() != position.generation();
+         });
+}
+
+// Whether a restore has put the task in doubt already, and its history lacks the doubt in
+// `outcome`.
+bool is_unlisted_doubt(const proto::Task& task, const Outcome& outcome) {
+  const proto::AttemptRecord* record = find_attempt_record(task, outcome.key().attempt());
+  return outcome.kind() == Outcome::KIND_UNKNOWN &&
+         precedes_restore(task, outcome.key().attempt()) &&
+         (record == nullptr || record->outcome() != proto::AttemptRecord::OUTCOME_UNKNOWN ||
+          (outcome.has_details() && !record->has_details())) &&
+         task.doubt_reason() == proto::DOUBT_REASON_LEDGER_RESTORED;
+}
+
+// Whether the ledger has ended the robot's attempt before `outcome` brought its details.
+bool has_unlisted_details(const proto::Task& task, RobotId robot_id, const Outcome& outcome) {
+  const proto::AttemptRecord* record = find_attempt_record(task, outcome.key().attempt());
+  return outcome.has_details() && record != nullptr && !record->has_details() &&
+         record->has_robot_id() && record->robot_id() == robot_id.value;
+}
+
+// For an outcome that ends no current attempt. `task` can be a purged one.
+OutcomeEffect classify_late_outcome(const SiteHistory& history,
+                                    const std::optional<proto::Task>& task, RobotId robot_id,
+                                    const Outcome& outcome) {
+  using enum OutcomeEffect;
   const std::uint64_t attempt = outcome.key().attempt();
   const bool is_picked = outcome.kind() == Outcome::KIND_PICKED;
-  const bool is_known = is_picked || outcome.kind() == Outcome::KIND_FAILED ||
-                        outcome.kind() == Outcome::KIND_PERMIT_UNUSED;
-  const bool may_be_erased =
-      get_attempt_generation(attempt) < generation && !outcome.key().task_id().empty();
+  const bool may_be_erased = get_attempt_generation(attempt) < history.get_generation() &&
+                             !outcome.key().task_id().empty();
   if (!task) {
     if (may_be_erased && is_picked) {
-      return OutcomeTarget::kUnknownTask;
+      return kUnknownPick;
     }
-    return may_be_erased && !is_known ? OutcomeTarget::kErasedDoubt : OutcomeTarget::kNone;
-  }
-  if (is_open(task->state()) && task->attempt() == attempt && task->has_robot_id() &&
-      task->robot_id() == robot_id.value) {
-    return is_known || task->state() != TASK_STATE_IN_DOUBT ? OutcomeTarget::kCurrentAttempt
-                                                            : OutcomeTarget::kNone;
+    return may_be_erased && !is_known_outcome(outcome) ? kErasedDoubt : kNone;
   }
   if (const auto unreported = find_unreported_attempt(*task, attempt);
       unreported != task->unreported_attempts().end()) {
-    return is_known && unreported->has_robot_id() && unreported->robot_id() == robot_id.value
-               ? OutcomeTarget::kLateAttempt
-               : OutcomeTarget::kNone;
+    if (is_known_outcome(outcome) && unreported->has_robot_id() &&
+        unreported->robot_id() == robot_id.value) {
+      return kLateReport;
+    }
+  } else if (is_picked && is_unrecorded_pick(*task, attempt, history.get_generation())) {
+    return kLateReport;
+  } else if (may_be_erased && is_erased_doubt(*task, outcome)) {
+    return kErasedDoubt;
+  } else if (may_be_erased && is_second_pick(*task, outcome)) {
+    return kSecondPick;
   }
-  if (is_picked && is_unrecorded_pick(*task, attempt, generation)) {
-    return OutcomeTarget::kLateAttempt;
+  if (is_unlisted_doubt(*task, outcome)) {
+    return kListDoubt;
   }
-  return may_be_erased ? classify_erased_outcome(*task, outcome) : OutcomeTarget::kNone;
+  if (has_unlisted_details(*task, robot_id, outcome)) {
+    return kAddDetails;
+  }
+  return has_discarded_position(history, task, outcome) ? kAddPositions : kNone;
+}
+
+// The one rule for both the leader, which proposes only what has an effect, and the state machine.
+OutcomeEffect classify_outcome(const TaskTable& tasks, const SiteHistory& history,
+                               const std::optional<proto::Task>& task, RobotId robot_id,
+                               const Outcome& outcome) {
+  using enum OutcomeEffect;
+  if (task && is_current_attempt(*task, robot_id, outcome) &&
+      (is_known_outcome(outcome) || task->state() != TASK_STATE_IN_DOUBT) &&
+      !is_purged_pick(history, outcome)) {
+    return kEndAttempt;
+  }
+  if (is_outcome_of_purged_task(tasks, history, task, outcome)) {
+    return is_new_outcome_of_purged_task(tasks, history, outcome) ? kEarlierTask
+                                                                  : kRepeatOfEarlierTask;
+  }
+  return task && shows_erased_purge(history, *task, outcome.key().attempt())
+             ? kLaterTask
+             : classify_late_outcome(history, task, robot_id, outcome);
+}
+
+void record_feed_positions(TaskTransaction& transaction, const std::optional<proto::Task>& task,
+                           const Outcome& outcome) {
+  if (transaction.history.is_reconciling_feed()) {
+    transaction.history.reconcile_pick(task ? task->pick_sequence() : 0, outcome);
+  }
+  if (transaction.has_version_4() && has_discarded_position(transaction.history, task, outcome)) {
+    transaction.history.merge_erased_cursors(task->pick_sequence(), outcome);
+  }
 }
 
 void record_current_outcome(TaskTransaction& transaction, proto::Task task,
@@ -207,118 +285,92 @@ bool was_assigned_before_purge(const SiteHistory& history, const Outcome& outcom
   return outcome.has_assignment_position() && precedes_recorded_purge(history, next_pick);
 }
 
-// A picked task's own fields then no longer describe the attempt that closed it.
-void raise_newest_attempt(proto::Task& task, std::uint64_t attempt) {
-  if (task.has_assign_delay_ms()) {
-    end_attempt_record(task, proto::AttemptRecord::OUTCOME_PICKED,
-                       task.submit_time_ms() + task.update_delay_ms());
+// The doubt stops a resubmission of the task from running.
+void record_erased_doubt(TaskTransaction& transaction, RobotId robot_id, const Outcome& outcome) {
+  proto::Task task = find_or_recreate_task(transaction, outcome.key().task_id());
+  if (transaction.has_version_4()) {
+    add_reported_attempt(task, robot_id, outcome, transaction.command.time_ms());
   }
-  task.set_picked_attempt(get_picked_attempt(task));
-  task.set_attempt(attempt);
+  if (task.lacks_content()) {
+    task.set_precedes_erased_purge(was_assigned_before_purge(transaction.history, outcome));
+  }
+  doubt_restored_task(transaction, std::move(task));
 }
 
-// Whether `outcome` has a position at which an erased history has published the task's pick.
-bool has_discarded_position(const SiteHistory& history, const std::optional<proto::Task>& task,
-                            const Outcome& outcome) {
-  return task && task->pick_sequence() != 0 &&
-         std::ranges::any_of(outcome.feed_positions(), [&](const proto::LedgerPosition& position) {
-           return history.make_cursor(position.pick_count()).generation() != position.generation();
-         });
+void record_second_pick(TaskTransaction& transaction, proto::Task task, RobotId robot_id,
+                        const Outcome& outcome) {
+  transaction.set_alarm(task, proto::ALARM_PICKED_TWICE);
+  add_reported_attempt(task, robot_id, outcome, transaction.command.time_ms());
+  if (transaction.has_version_4() && outcome.key().attempt() > task.attempt()) {
+    // The task's own fields then no longer describe the attempt that closed it.
+    if (task.has_assign_delay_ms()) {
+      end_attempt_record(task, proto::AttemptRecord::OUTCOME_PICKED, get_close_time_ms(task));
+    }
+    task.set_picked_attempt(get_picked_attempt(task));
+    task.set_attempt(outcome.key().attempt());
+  }
+  transaction.update_task(std::move(task));
 }
 
-// Whether a restore has put the task in doubt already, and its history lacks the doubt in
-// `outcome`.
-bool is_unlisted_doubt(const proto::Task& task, const Outcome& outcome) {
-  const proto::AttemptRecord* record = find_attempt_record(task, outcome.key().attempt());
-  return outcome.kind() == Outcome::KIND_UNKNOWN &&
-         precedes_restore(task, outcome.key().attempt()) &&
-         (record == nullptr || record->outcome() != proto::AttemptRecord::OUTCOME_UNKNOWN ||
-          (outcome.has_details() && !record->has_details())) &&
-         task.doubt_reason() == proto::DOUBT_REASON_LEDGER_RESTORED;
-}
-
-// Whether the ledger has ended the robot's attempt before `outcome` brought its details.
-bool has_unlisted_details(const proto::Task& task, RobotId robot_id, const Outcome& outcome) {
-  const proto::AttemptRecord* record = find_attempt_record(task, outcome.key().attempt());
-  return outcome.has_details() && record != nullptr && !record->has_details() &&
-         record->has_robot_id() && record->robot_id() == robot_id.value;
+// The first ledger version whose commands have `effect`.
+std::uint32_t get_first_version(OutcomeEffect effect, const std::optional<proto::Task>& task) {
+  if (effect == OutcomeEffect::kErasedDoubt) {
+    return task && !is_open(task->state()) ? kLedgerVersion3 : kLedgerVersion2;
+  }
+  if (effect == OutcomeEffect::kSecondPick && task->has_robot_id()) {
+    return kLedgerVersion2;
+  }
+  return effect < OutcomeEffect::kErasedDoubt ? 0 : kLedgerVersion4;
 }
 
 }  // namespace
 
 bool is_new_outcome(const TaskTable& tasks, const SiteHistory& history, RobotId robot_id,
                     const Outcome& outcome) {
-  const std::optional<proto::Task> task = tasks.find_task(outcome.key().task_id());
-  if (is_outcome_of_purged_task(tasks, history, task, outcome)) {
-    return is_new_outcome_of_purged_task(tasks, history, outcome);
-  }
-  return (task && shows_erased_purge(history, *task, outcome.key().attempt())) ||
-         (task && has_unlisted_details(*task, robot_id, outcome)) ||
-         has_discarded_position(history, task, outcome) ||
-         (task && is_unlisted_doubt(*task, outcome)) ||
-         classify_outcome(task, history.get_generation(), robot_id, outcome) !=
-             OutcomeTarget::kNone;
+  return classify_outcome(tasks, history, tasks.find_known_task(outcome.key().task_id()), robot_id,
+                          outcome) < OutcomeEffect::kNone;
 }
 
 void record_outcome(TaskTransaction& transaction, RobotId robot_id, const Outcome& outcome) {
+  using enum OutcomeEffect;
   const proto::AttemptKey& key = outcome.key();
-  std::optional<proto::Task> task = transaction.tasks.find_task(key.task_id());
-  if (is_outcome_of_purged_task(transaction.tasks, transaction.history, task, outcome)) {
+  const std::int64_t time_ms = transaction.command.time_ms();
+  SiteHistory& history = transaction.history;
+  std::optional<proto::Task> task = transaction.tasks.find_known_task(key.task_id(), time_ms);
+  OutcomeEffect effect = classify_outcome(transaction.tasks, history, task, robot_id, outcome);
+  if (effect == kEarlierTask) {
     return record_outcome_of_purged_task(transaction, robot_id, outcome);
   }
-  if (task && repeat_erased_purge(transaction, *task, key.attempt())) {
-    task.reset();
+  if (effect == kLaterTask) {
+    if (repeat_erased_purge(transaction, *task, key.attempt())) {
+      task.reset();
+    }
+    effect = classify_late_outcome(history, task, robot_id, outcome);
   }
-  if (transaction.history.is_reconciling_feed() && !outcome.feed_positions().empty()) {
-    transaction.history.reconcile_pick(task ? task->pick_sequence() : 0, outcome);
+  if (effect != kRepeatOfEarlierTask && !outcome.feed_positions().empty()) {
+    record_feed_positions(transaction, task, outcome);
   }
-  if (transaction.has_version_4() && has_discarded_position(transaction.history, task, outcome)) {
-    transaction.history.merge_erased_cursors(task->pick_sequence(), outcome);
-  }
-  const OutcomeTarget target =
-      classify_outcome(task, transaction.history.get_generation(), robot_id, outcome);
-  if (transaction.is_version_1() && target >= OutcomeTarget::kErasedDoubt) {
+  if (transaction.command.format_version() < get_first_version(effect, task)) {
     return;
   }
-  switch (target) {
-    case OutcomeTarget::kCurrentAttempt:
+  switch (effect) {
+    case kEndAttempt:
       return record_current_outcome(transaction, std::move(*task), outcome);
-    case OutcomeTarget::kLateAttempt:
+    case kLateReport:
       return record_late_outcome(transaction, std::move(*task), robot_id, outcome);
-    case OutcomeTarget::kUnknownTask:
+    case kUnknownPick:
       return record_unknown_pick(transaction, robot_id, outcome);
-    case OutcomeTarget::kErasedDoubt:
-      if (task && !is_open(task->state()) && !transaction.has_version_3()) {
-        return;
-      }
-      task = find_or_recreate_task(transaction, key.task_id());
-      if (transaction.has_version_4()) {
-        add_reported_attempt(*task, robot_id, outcome, transaction.command.time_ms());
-      }
-      if (task->lacks_content()) {
-        task->set_precedes_erased_purge(was_assigned_before_purge(transaction.history, outcome));
-      }
-      // The doubt stops a resubmission of the task from running.
-      return doubt_restored_task(transaction, std::move(*task));
-    case OutcomeTarget::kErasedSecondPick:
-      if (!task->has_robot_id() && !transaction.has_version_4()) {
-        return;
-      }
-      transaction.set_alarm(*task, proto::ALARM_PICKED_TWICE);
-      add_reported_attempt(*task, robot_id, outcome, transaction.command.time_ms());
-      if (transaction.has_version_4() && key.attempt() > task->attempt()) {
-        raise_newest_attempt(*task, key.attempt());
-      }
+    case kErasedDoubt:
+      return record_erased_doubt(transaction, robot_id, outcome);
+    case kSecondPick:
+      return record_second_pick(transaction, std::move(*task), robot_id, outcome);
+    case kListDoubt:
+      add_reported_attempt(*task, robot_id, outcome, time_ms);
       return transaction.update_task(std::move(*task));
-    case OutcomeTarget::kNone:
-      if (transaction.has_version_4() && task && is_unlisted_doubt(*task, outcome)) {
-        add_reported_attempt(*task, robot_id, outcome, transaction.command.time_ms());
-        transaction.update_task(std::move(*task));
-      } else if (transaction.has_version_4() && task &&
-                 has_unlisted_details(*task, robot_id, outcome)) {
-        add_attempt_details(*task, outcome);
-        transaction.update_task(std::move(*task));
-      }
+    case kAddDetails:
+      add_attempt_details(*task, outcome);
+      return transaction.update_task(std::move(*task));
+    default:
       return;
   }
 }

@@ -7,7 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "ledger/numbering/generation.h"
-#include "ledger/state/task_retention.h"
+#include "ledger/released_ids/released_tasks.h"
 
 namespace fleetbrain {
 namespace {
@@ -22,33 +22,37 @@ constexpr std::size_t kUrgentQueueDivisor = 10;
 // Bounds the time of one assignment, and of one status.
 constexpr std::size_t kMaxQueueCount = 20'000;
 
-// nlohmann::json's own comparison converts an integer to a double, or to the other signedness.
-bool is_same_value(const nlohmann::json& left, const nlohmann::json& right) {
+// A payload is canonical except for numbers: 2 and 2.0 reach the policy as they were written.
+std::string normalize_payload(const std::string& text) {
+  // A long double holds every integer and double of a payload, and 21 digits tell them apart.
   static_assert(std::numeric_limits<long double>::digits >= 64);
-  if (left.is_number() && right.is_number()) {
-    return left.get<long double>() == right.get<long double>();
-  }
-  return left == right && (left.is_primitive() ||
-                           std::equal(left.begin(), left.end(), right.begin(), is_same_value));
-}
-
-// The texts are canonical except for numbers: 2 and 2.0 reach the policy as they were written.
-bool is_same_payload(const std::string& left, const std::string& right) {
-  const auto parse_payload = [](const std::string& text) {
-    return nlohmann::json::parse(text, nullptr, /*allow_exceptions=*/false);
+  const auto normalize_number = [](int, nlohmann::json::parse_event_t, nlohmann::json& value) {
+    if (value.is_number()) {
+      value = fmt::format("\x01{:.21g}", value.get<long double>() + 0);  // -0 + 0 is 0.
+    }
+    return true;
   };
-  return left == right || is_same_value(parse_payload(left), parse_payload(right));
+  const auto payload = nlohmann::json::parse(text, normalize_number, /*allow_exceptions=*/false);
+  return payload.is_discarded() ? text : payload.dump();
 }
 
-std::int32_t get_submitted_priority(const proto::Task& task) {
-  return task.has_submitted_priority() ? task.submitted_priority() : task.priority();
+// The submitted content, apart from the payload.
+std::string serialize_attributes(const proto::Task& task) {
+  return fmt::format(
+      "{} {} {} {}:{}{}:{}", task.has_pinned_robot_id() ? std::int64_t{task.pinned_robot_id()} : -1,
+      task.has_submitted_priority() ? task.submitted_priority() : task.priority(),
+      task.due_time_ms(), task.labels().size(), task.labels(), task.group().size(), task.group());
 }
 
-bool has_same_content(const proto::Task& left, const proto::Task& right) {
-  return get_requirement(left) == get_requirement(right) &&
-         get_submitted_priority(left) == get_submitted_priority(right) &&
-         left.group() == right.group() && left.due_time_ms() == right.due_time_ms() &&
-         is_same_payload(left.payload(), right.payload());
+// `existing` can lack its content.
+bool has_same_content(const proto::Task& existing, const proto::Task& submitted) {
+  if (existing.lacks_content()) {
+    return existing.content_fingerprint() == 0 ||
+           existing.content_fingerprint() == get_content_fingerprint(submitted);
+  }
+  return serialize_attributes(existing) == serialize_attributes(submitted) &&
+         (existing.payload() == submitted.payload() ||
+          normalize_payload(existing.payload()) == normalize_payload(submitted.payload()));
 }
 
 // An urgent task may exceed each limit by half.
@@ -92,7 +96,7 @@ bool accepts_any_content(const TaskTransaction& transaction, const proto::Task& 
                kMaxCountedGeneration));
 }
 
-// Completes a task that a robot's report has recreated after a restore.
+// Completes a task that a robot's report has recreated after a restore or a purge.
 void restore_content(TaskTransaction& transaction, proto::Task existing,
                      const proto::Task& submitted) {
   const proto::TaskState state = existing.state();
@@ -100,7 +104,9 @@ void restore_content(TaskTransaction& transaction, proto::Task existing,
   existing.clear_submitted_priority();
   existing.MergeFrom(submitted);
   existing.clear_lacks_content();
-  existing.set_queue_order(transaction.history.count_submission(transaction.command.time_ms()));
+  if (!existing.has_content_fingerprint()) {
+    existing.set_queue_order(transaction.history.count_submission(transaction.command.time_ms()));
+  }
   transaction.tasks.get_groups().record_transition(existing, std::nullopt, state);
   transaction.tasks.store_task(std::move(existing), state);
 }
@@ -118,29 +124,26 @@ std::optional<std::string> find_queue_limit(const TaskTransaction& transaction,
   return limit;
 }
 
+std::uint32_t get_content_fingerprint(const proto::Task& task) {
+  if (task.lacks_content()) {
+    return task.content_fingerprint();
+  }
+  const std::string content = serialize_attributes(task) + normalize_payload(task.payload());
+  return std::max(1U, static_cast<std::uint32_t>(hash_stored_text(content)));
+}
+
 proto::SubmitResult submit_task(TaskTransaction& transaction, proto::Task&& task) {
   proto::SubmitResult result;
-  if (const std::optional<proto::Task> existing = transaction.tasks.find_task(task.id())) {
-    if (may_have_been_purged(transaction.history, *existing,
-                             transaction.command.expired_before_ms())) {
+  if (const std::optional<proto::Task> existing = transaction.tasks.find_known_task(task.id())) {
+    if (is_ambiguous_submission(transaction, *existing)) {
       result.set_kind(proto::SubmitResult::KIND_CONFLICT);
       result.set_error_message(fmt::format(
-          "task id={} has expired, and a recovery may have erased its purge; to reuse the id, run "
-          "`ledger archive` after `ledger resume`, and submit it again",
+          "task id={} exists, and a recovery may have erased a purge by release 0.3.0 or 0.4.0 "
+          "that released its id; submit it again after every robot has reported. If it is still "
+          "refused, use another id only if the submitted task is a later one that has not run",
           task.id()));
-    } else if (may_have_closed_and_been_purged(transaction.history, *existing,
-                                               transaction.command.expired_before_ms())) {
-      result.set_kind(proto::SubmitResult::KIND_CONFLICT);
-      result.set_error_message(
-          fmt::format("task id={} is older than the retention period, and a recovery may have "
-                      "erased its end and its purge; submit it again after every robot has "
-                      "reported. If it is still refused, a pick or a doubt of this id can be that "
-                      "of the submitted task: cancel it, and use another id only if that succeeds "
-                      "or the submitted task has not run",
-                      task.id()));
-    } else if (existing->lacks_content() || has_same_content(*existing, task) ||
-               accepts_any_content(transaction, *existing)) {
-      if (existing->lacks_content()) {
+    } else if (has_same_content(*existing, task) || accepts_any_content(transaction, *existing)) {
+      if (existing->lacks_content() && transaction.tasks.find_task(task.id())) {
         restore_content(transaction, *existing, task);
       }
       result.set_kind(proto::SubmitResult::KIND_DUPLICATE);
@@ -162,6 +165,8 @@ proto::SubmitResult submit_task(TaskTransaction& transaction, proto::Task&& task
     task.set_submit_generation(transaction.history.get_generation());
     task.set_min_attempt_generation(transaction.history.get_record().purged_generation());
   }
+  task.set_has_permanent_id(transaction.has_version_5() &&
+                            has_released_ids(transaction.history.get_record()));
   transaction.tasks.store_task(std::move(task), std::nullopt);
   return result;
 }

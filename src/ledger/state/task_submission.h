@@ -13,7 +13,10 @@ inline bool is_extended_task(const proto::Task& task) {
 std::optional<std::string> find_queue_limit(const TaskTransaction& transaction,
                                             const proto::Task& task);
 
-// Queues a new task, unless its id exists or the queue is full.
+// Equal for tasks that a submission treats as duplicates. 0 if the content is unknown.
+std::uint32_t get_content_fingerprint(const proto::Task& task);
+
+// Queues a new task, unless its id exists, has a tombstone, or the queue is full.
 proto::SubmitResult submit_task(TaskTransaction& transaction, proto::Task&& task);
 
 }  // namespace fleetbrain

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <span>
 
-#include "ledger/state/state_records.h"
 #include "support/common/labels.h"
 
 namespace fleetbrain {
@@ -129,9 +128,28 @@ std::optional<proto::Task> TaskTable::find_task(std::string_view task_id) const 
   return value ? std::optional(parse_closed_task(task_id, *value)) : std::nullopt;
 }
 
-proto::TaskTombstone TaskTable::read_tombstone(std::string_view task_id) const {
-  return read_record<proto::TaskTombstone>(store_, make_key(KeyPrefix::kTombstone, task_id))
-      .value_or(proto::TaskTombstone{});
+std::optional<proto::Task> TaskTable::find_purged_task(std::string_view task_id,
+                                                       std::int64_t submit_time_ms) const {
+  const auto value = has_tombstones_ ? store_.get_value(make_tombstone_key(task_id)) : std::nullopt;
+  if (!value) {
+    return std::nullopt;
+  }
+  proto::Task task = parse_closed_task(task_id, *value);
+  task.set_lacks_content(true);
+  task.set_has_permanent_id(true);
+  task.set_submit_time_ms(submit_time_ms);
+  return task;
+}
+
+std::optional<proto::Task> TaskTable::find_known_task(std::string_view task_id,
+                                                      std::int64_t submit_time_ms) const {
+  std::optional<proto::Task> task = find_task(task_id);
+  return task ? std::move(task) : find_purged_task(task_id, submit_time_ms);
+}
+
+proto::ReleasedId TaskTable::read_released_id(std::string_view task_id) const {
+  return read_record<proto::ReleasedId>(store_, make_key(KeyPrefix::kReleasedId, task_id))
+      .value_or(proto::ReleasedId{});
 }
 
 const proto::Task* TaskTable::find_robot_task(RobotId robot_id) const {
@@ -310,14 +328,31 @@ void TaskTable::erase_closed_task(const proto::Task& task) {
   store_.erase_value(make_key(KeyPrefix::kClosedTask, task.id()));
 }
 
-void TaskTable::store_tombstone(const proto::AttemptKey& key,
-                                const proto::TaskTombstone::CountedPick& pick) {
-  proto::TaskTombstone tombstone = read_tombstone(key.task_id());
+// The tombstone has every field by which an outcome or a resolution of the task is classified.
+void TaskTable::purge_task(const proto::Task& task, std::uint32_t content_fingerprint) {
+  erase_closed_task(task);
+  proto::Task tombstone;
+  tombstone.set_content_fingerprint(content_fingerprint);
+  tombstone.set_state(task.state());
+  tombstone.set_attempt(task.attempt());
+  tombstone.set_picked_attempt(task.picked_attempt());
+  if (task.state() == proto::TASK_STATE_PICKED) {
+    tombstone.set_robot_id(task.robot_id());
+  }
+  tombstone.set_close_generation(task.close_generation());
+  tombstone.set_min_attempt_generation(task.min_attempt_generation());
+  store_.put_value(make_tombstone_key(task.id()), tombstone.SerializeAsString());
+  has_tombstones_ = true;
+}
+
+void TaskTable::store_released_id(const proto::AttemptKey& key,
+                                  const proto::ReleasedId::CountedPick& pick) {
+  proto::ReleasedId tombstone = read_released_id(key.task_id());
   tombstone.set_attempt(std::max(tombstone.attempt(), key.attempt()));
   if (pick.attempt() != 0) {
     *tombstone.add_picks() = pick;
   }
-  store_.put_value(make_key(KeyPrefix::kTombstone, key.task_id()), tombstone.SerializeAsString());
+  store_.put_value(make_key(KeyPrefix::kReleasedId, key.task_id()), tombstone.SerializeAsString());
 }
 
 std::uint64_t TaskTable::allocate_slot() {

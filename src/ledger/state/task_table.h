@@ -18,7 +18,7 @@
 #include <vector>
 
 #include "fleetbrain/identifiers.h"
-#include "ledger/state/site_host.h"
+#include "ledger/state/state_records.h"
 #include "ledger/state/task_groups.h"
 #include "proto/site_state.pb.h"
 
@@ -63,8 +63,15 @@ class TaskTable {
 
   [[nodiscard]] std::optional<proto::Task> find_task(std::string_view task_id) const;
   [[nodiscard]] std::optional<proto::Task> find_open_task(std::string_view task_id) const;
-  // Empty if the id has none.
-  [[nodiscard]] proto::TaskTombstone read_tombstone(std::string_view task_id) const;
+  // Returns what the id's tombstone holds, as a task that lacks its content and has
+  // `submit_time_ms`. It can be stored like any closed task.
+  [[nodiscard]] std::optional<proto::Task> find_purged_task(std::string_view task_id,
+                                                            std::int64_t submit_time_ms = 0) const;
+  // The task, or else find_purged_task.
+  [[nodiscard]] std::optional<proto::Task> find_known_task(std::string_view task_id,
+                                                           std::int64_t submit_time_ms = 0) const;
+  // Empty if the id has no such record.
+  [[nodiscard]] proto::ReleasedId read_released_id(std::string_view task_id) const;
   // The task that is assigned to the robot, or started by it and not in doubt.
   [[nodiscard]] const proto::Task* find_robot_task(RobotId robot_id) const;
   // The lowest id of the robot's tasks in doubt; empty without any.
@@ -105,10 +112,11 @@ class TaskTable {
 
   // `previous_state` is std::nullopt for a new task.
   void store_task(proto::Task&& task, std::optional<proto::TaskState> previous_state);
-  // Requires that `task` has no alarm.
   void erase_closed_task(const proto::Task& task);
-  // Adds to the id's tombstone. `pick` is empty if no pick of the task was counted.
-  void store_tombstone(const proto::AttemptKey& key, const proto::TaskTombstone::CountedPick& pick);
+  // Replaces the closed `task` by its tombstone.
+  void purge_task(const proto::Task& task, std::uint32_t content_fingerprint);
+  // Adds to the id's record. `pick` is empty if no pick of the task was counted.
+  void store_released_id(const proto::AttemptKey& key, const proto::ReleasedId::CountedPick& pick);
 
  private:
   // Serialized, because a parsed task takes five allocations and over twice the memory.
@@ -178,6 +186,7 @@ class TaskTable {
   std::uint64_t slot_count_ = 0;
   std::size_t payload_bytes_ = 0;
   std::uint64_t change_count_ = 0;
+  bool has_tombstones_ = read_site_record(store_).tombstone_count() > 0;
 };
 
 }  // namespace fleetbrain

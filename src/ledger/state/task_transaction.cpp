@@ -128,7 +128,7 @@ void TaskTransaction::update_task(proto::Task task) const {
 }
 
 void TaskTransaction::advance_attempt(proto::Task& task) const {
-  // A purged task may have had the same id, and robots remember its attempts.
+  // The id may have been released, and robots remember its attempts.
   const std::uint64_t previous_attempt =
       task.attempt() != 0 ? task.attempt() : history.get_record().max_purged_attempt();
   task.set_attempt(kAttemptSeries.get_next_number(previous_attempt, history.get_generation()));

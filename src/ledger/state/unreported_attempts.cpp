@@ -73,7 +73,8 @@ bool is_resolution_confirmed_by_other_attempt(const proto::Task& task, std::uint
 }
 
 proto::Task find_or_recreate_task(TaskTransaction& transaction, const std::string& task_id) {
-  std::optional<proto::Task> task = transaction.tasks.find_task(task_id);
+  std::optional<proto::Task> task =
+      transaction.tasks.find_known_task(task_id, transaction.command.time_ms());
   if (!task) {
     task.emplace().set_id(task_id);
     task->set_lacks_content(true);

@@ -20,7 +20,10 @@ inline std::uint64_t get_picked_attempt(const proto::Task& task) {
   return task.picked_attempt() != 0 ? task.picked_attempt() : task.attempt();
 }
 
-// Requires a closed task.
+// Both require a closed task.
+inline std::int64_t get_close_time_ms(const proto::Task& task) {
+  return task.submit_time_ms() + task.update_delay_ms();
+}
 inline std::uint32_t get_close_generation(const proto::Task& task) {
   return std::max(kAttemptSeries.get_generation(task.attempt()), task.close_generation());
 }
@@ -50,7 +53,7 @@ bool is_retryable(const proto::Task& task);
 // report of another attempt than `attempt` has confirmed that.
 bool is_resolution_confirmed_by_other_attempt(const proto::Task& task, std::uint64_t attempt);
 
-// Creates a queued task without content if a restore has erased it.
+// Returns a purged task too. Creates a queued task without content if a restore has erased it.
 proto::Task find_or_recreate_task(TaskTransaction& transaction, const std::string& task_id);
 // Puts an open, retryable or cancelled task in doubt, under a new attempt that stands for those
 // that a restore has erased.

@@ -93,12 +93,8 @@ class ShardChecker {
         sites[resolve->site].tasks[resolve->task_id].resolves.push_back(*resolve);
       } else if (const auto* purge = std::get_if<PurgeEvent>(&event)) {
         sites[purge->site].tasks[purge->task_id].purges.push_back(*purge);
-      } else if (const auto* alarm = std::get_if<AlarmEvent>(&event)) {
-        sites[alarm->site].tasks[alarm->task_id].alarm = alarm->alarm;
-      } else if (const auto* final_pick = std::get_if<FinalPickEvent>(&event)) {
-        sites[final_pick->site].tasks[final_pick->task_id].final_attempt = final_pick->attempt;
       } else if (const auto* reuse = std::get_if<IdReuseEvent>(&event)) {
-        sites[reuse->site].reuses.push_back(*reuse);
+        sites[reuse->site].has_id_reuse = true;
       } else if (const auto* reset = std::get_if<LedgerResetEvent>(&event)) {
         sites[reset->site].resets.push_back(*reset);
       } else if (const auto* resume = std::get_if<ResumeEvent>(&event)) {

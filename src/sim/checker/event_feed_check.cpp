@@ -83,8 +83,7 @@ void check_event_feed(const RunContext& context, std::uint32_t site, SiteEvents&
     return;
   }
   for (const auto& [task_id, task] : events.tasks) {
-    if (auto defect = task.submits.empty() || task.shares_id ||
-                              (task.is_state_inferred && task.purges.empty())
+    if (auto defect = task.submits.empty()
                           ? std::nullopt
                           : find_event_defect(task, task_types[task_id], !events.resets.empty())) {
       report_violation(events.event_pages.back().time, task_id, std::move(*defect));

@@ -4,14 +4,9 @@
 
 namespace fleetbrain::sim {
 
-// Prepares `events` for check_site. Each task that reuses an id gets an entry of its own, reads
-// that a purge explains are removed, and the final read of a purged task gets its archived state.
+// Prepares `events` for check_site. Reads that a purge explains are removed, and the final read of
+// a purged task gets its archived state.
 void resolve_purged_tasks(SiteEvents& events);
-
-// Whether `submit` was rejected, and the ledger can have taken the id for that of an expired task
-// whose purge a reset has erased.
-bool is_explained_conflict(const RunContext& context, const std::vector<LedgerResetEvent>& resets,
-                           const TaskEvents& task, const SubmitEvent& submit);
 
 // Checks that only expired tasks were purged, and that the picks before the final feed's start are
 // the physical picks that it lacks. Requires check_site.

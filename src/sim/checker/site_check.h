@@ -28,14 +28,8 @@ struct TaskEvents {
   std::vector<FeedRecord> feed_records;  // In the order of their positions.
   bool is_in_final_feed = false;
   std::vector<PurgeEvent> purges;
-  std::string alarm;
-  std::optional<std::uint64_t> final_attempt;  // Of a FinalPickEvent.
   // The remaining fields are set by resolve_purged_tasks.
-  std::optional<IdReuseEvent> reuse;  // Set if an earlier task had this id.
-  bool shares_id = false;             // With an earlier or a later task.
-  bool may_precede_feed = false;      // Its pick can be one of those before the final feed's start.
-  // The ledger can have taken a reuse of the id for a resubmission, and has raised an alarm.
-  bool may_be_merged = false;
+  bool may_precede_feed = false;   // Its pick can be one of those before the final feed's start.
   bool is_state_inferred = false;  // The final read did not show this task.
 };
 
@@ -46,7 +40,7 @@ struct SiteEvents {
   std::vector<LedgerResetEvent> resets;
   std::vector<ResumeEvent> resumes;
   std::vector<EventPageEvent> event_pages;
-  std::vector<IdReuseEvent> reuses;
+  bool has_id_reuse = false;
 };
 
 // From the request to the reply.

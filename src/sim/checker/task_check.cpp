@@ -1,7 +1,6 @@
 #include <fmt/format.h>
 
 #include "ledger/numbering/generation.h"
-#include "sim/checker/purge_check.h"
 #include "sim/checker/site_check.h"
 #include "sim/scenario/scenario_keys.h"
 #include "sim/scenario/task_zones.h"
@@ -66,15 +65,15 @@ class TaskCheck {
     for (const SubmitEvent& submit : task_.submits) {
       if (submit.result == SubmitResult::kCreated || submit.result == SubmitResult::kDuplicate) {
         acceptances_.push_back(get_interval(submit));
-      } else if (submit.result == SubmitResult::kRejected &&
-                 !is_explained_conflict(context_, resets_, task_, submit)) {
+      } else if (submit.result == SubmitResult::kRejected) {
         report_violation(submit.time, "P5", "a valid submission was rejected");
       }
       if (submit.result != SubmitResult::kCreated) {
         continue;
       }
       const Interval creation = get_interval(submit);
-      if (std::ranges::any_of(creations, [&](const Interval& other) {
+      if (must_observe(acceptances_, creation) ||
+          std::ranges::any_of(creations, [&](const Interval& other) {
             return is_retained(resets_, other, creation.end) &&
                    is_retained(resets_, creation, other.end);
           })) {
@@ -82,8 +81,7 @@ class TaskCheck {
       }
       creations.push_back(creation);
     }
-    if (!task_.submits.empty() &&
-        (is_accepted() || !is_explained_conflict(context_, resets_, task_, task_.submits.back()))) {
+    if (!task_.submits.empty()) {
       ++(is_accepted() ? totals_.fleet.tasks_accepted : totals_.fleet.tasks_refused);
       totals_.fleet.unpinned_tasks += is_unpinned() ? 1 : 0;
     }
@@ -136,10 +134,9 @@ class TaskCheck {
       const FeedEntry& entry = record.entry;
       const FeedRecord* earlier = std::find_if(
           std::as_const(task_.feed_records).data(), &record, [&](const FeedRecord& other) {
-            return !is_second_pick_of_purged_task(other, record) &&
-                   ((other.is_final && record.is_final) ||
-                    (is_retained(resets_, other.first_read, record.first_read.end) &&
-                     !is_brought_back(other, record)));
+            return (other.is_final && record.is_final) ||
+                   (is_retained(resets_, other.first_read, record.first_read.end) &&
+                    !is_brought_back(other, record));
           });
       if (earlier != &record) {
         report_violation(get_last_time(), "P3",
@@ -249,18 +246,6 @@ class TaskCheck {
   [[nodiscard]] bool is_brought_back(const FeedRecord& original, const FeedRecord& erased) const {
     return !original.is_consumed &&
            !is_retained(resets_, erased.first_read, original.first_read.end);
-  }
-
-  // An erased pick that is reported after the purge of the task's second run counts separately.
-  [[nodiscard]] bool is_second_pick_of_purged_task(const FeedRecord& first,
-                                                   const FeedRecord& second) const {
-    const auto has_grasp = [&](const FeedRecord& record) {
-      return std::ranges::any_of(task_.steps, [&](const PickEvent& step) {
-        return step.step == PickStep::kGrasp && is_same_attempt(step, record.entry);
-      });
-    };
-    return !task_.purges.empty() && first.entry.attempt != second.entry.attempt &&
-           has_grasp(first) && has_grasp(second);
   }
 
   [[nodiscard]] bool was_picked(const FeedEntry& entry) const {

@@ -52,7 +52,7 @@ class ProcedureSequence {
     time_ += draft_.draw_choice<Duration>({0s, 10s});
   }
 
-  // A robot reports its erased picks after their ids have been used again.
+  // A robot reports its erased picks after their tasks have been purged and submitted again.
   void append_late_report() {
     time_ += 5s;
     append_robot_outage(60s);
@@ -87,8 +87,7 @@ class ProcedureSequence {
 
 void draw_retention(ScenarioDraft& draft) {
   Scenario& scenario = draft.get_scenario();
-  // The promises about a purge before a recovery need ledger version 4.
-  if (!draft.draw_bernoulli(0.1) || scenario.virtual_time.outdated_brain_count > 0) {
+  if (!draft.draw_bernoulli(0.1)) {
     return;
   }
   scenario.virtual_time.retention_days = 1;

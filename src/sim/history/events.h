@@ -18,7 +18,7 @@ namespace fleetbrain::sim {
 inline constexpr Duration kTickPeriod = 5ms;
 // Version 1 lacks ActivityEvent and RequestEvent::observation_bytes. Versions 1 and 2 lack
 // WorkerFailureEvent, TrackingEvent, ReplyEvent::delay and ReplyEvent::is_hold.
-inline constexpr std::uint32_t kHistoryVersion = 3;
+inline constexpr std::uint32_t kHistoryVersion = 4;
 
 // Events of one robot.
 
@@ -316,8 +316,8 @@ struct AlarmEvent {
 };
 BOOST_DESCRIBE_STRUCT(AlarmEvent, (), (time, site, task_id, alarm))
 
-// The final read showed the task as picked by `attempt`, which separates the tasks of a reused id.
-// Only runs with a retention period record it.
+// The final read showed the task as picked by `attempt`. Only runs with a retention period record
+// it.
 struct FinalPickEvent {
   Duration time{};
   std::uint32_t site = 0;
@@ -326,13 +326,13 @@ struct FinalPickEvent {
 };
 BOOST_DESCRIBE_STRUCT(FinalPickEvent, (), (time, site, task_id, attempt))
 
-// From `time` on, the client uses the id of a picked task for a new one, with another item.
+// The client submits a picked and purged task again. Before history version 4 it was a new task.
 struct IdReuseEvent {
   Duration time{};
   std::uint32_t site = 0;
   std::string task_id;
-  Duration release_time{};        // Of the request that showed the id to be free.
-  std::uint64_t max_attempt = 0;  // Of the earlier tasks with the id.
+  Duration release_time{};        // Of the purge.
+  std::uint64_t max_attempt = 0;  // That of the pick.
 };
 BOOST_DESCRIBE_STRUCT(IdReuseEvent, (), (time, site, task_id, release_time, max_attempt))
 

@@ -19,7 +19,7 @@ namespace fs = std::filesystem;
 
 // In the order of the format versions, from 1.
 constexpr std::array<std::string_view, kHistoryVersion> kSignatures = {"FBHIST01", "FBHIST02",
-                                                                       "FBHIST03"};
+                                                                       "FBHIST03", "FBHIST04"};
 constexpr std::string_view kSignature = kSignatures.back();
 constexpr std::uint32_t kEndShard = 0xffffffff;
 constexpr std::size_t kHeaderBytes = 12;

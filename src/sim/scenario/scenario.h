@@ -197,7 +197,7 @@ enum class FaultKind : std::uint8_t {
   kForcedRecovery,   // site, count, duration: all but `count` replicas stop until it has ended.
   kLedgerReinstate,  // site, duration: the site returns to the history that it last discarded.
   kLedgerArchive,    // site, offset: all wall clocks advance, and the expired tasks are purged.
-  kIdReuse,          // site, count: the client submits new tasks with the ids of purged ones.
+  kIdReuse,          // site, count: the client submits purged tasks again.
   kRobotRevoke,      // site, duration: one robot is disabled, and then enrolled with a new key.
   kTaskCancel,       // site, count: a client tries to cancel that many open tasks in turn.
   kRobotPause,       // site, count, duration: the robots' processes are suspended.

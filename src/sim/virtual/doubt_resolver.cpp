@@ -12,8 +12,7 @@ ProcedureStep resolve_task(OperatorContext& context, std::uint32_t site,
   const auto is_abandoned = std::make_shared<bool>();
   const auto make_request = [&context, event, is_abandoned] {
     event->time = context.get_time();
-    const bool has_moved =
-        context.fleet.has_moved_item(event->time, event->site, event->task_id, event->attempt);
+    const bool has_moved = context.fleet.has_moved_item(event->time, event->site, event->task_id);
     const auto [resolution, name] = has_moved       ? std::pair(TaskState::kPicked, "picked")
                                     : *is_abandoned ? std::pair(TaskState::kFailed, "failed")
                                                     : std::pair(TaskState::kQueued, "queued");

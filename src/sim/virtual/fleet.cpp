@@ -169,27 +169,15 @@ std::vector<std::uint32_t> Fleet::list_rolled_back_robot_ids(std::uint32_t site)
   return robot_ids;
 }
 
-std::map<std::string, std::uint64_t> Fleet::list_moved_items(Duration now, std::uint32_t site) {
+bool Fleet::has_moved_item(Duration now, std::uint32_t site, const std::string& task_id) {
   for (std::uint32_t robot = 0; robot < locations_.size(); ++robot) {
     get_arm(now, robot);
   }
-  std::map<std::string, std::uint64_t> attempts;
-  for (const RobotShard& shard : shards_) {
-    for (const MovedItem& item : shard.get_moved_items()) {
-      if (item.site == site) {
-        attempts[item.task_id] = std::max(attempts[item.task_id], item.attempt);
-      }
-    }
-  }
-  return attempts;
-}
-
-bool Fleet::has_moved_item(Duration now, std::uint32_t site, const std::string& task_id,
-                           std::uint64_t attempt) {
-  const std::uint64_t moved_attempt = list_moved_items(now, site)[task_id];
-  const std::uint64_t replaced_attempt = replaced_attempts_[{site, task_id}];
-  // Only the id of a moved item is reused.
-  return moved_attempt > replaced_attempt || (replaced_attempt != 0 && attempt <= replaced_attempt);
+  return std::ranges::any_of(shards_, [&](const RobotShard& shard) {
+    return std::ranges::any_of(shard.get_moved_items(), [&](const MovedItem& item) {
+      return item.site == site && item.task_id == task_id;
+    });
+  });
 }
 
 bool Fleet::holds_permit(Duration now, std::uint32_t site, const std::string& task_id,

@@ -48,15 +48,8 @@ class Fleet {
   // The robots whose journal was an old or second copy at a reset, before the ledger could tell
   // them.
   [[nodiscard]] std::vector<std::uint32_t> list_rolled_back_robot_ids(std::uint32_t site) const;
-  // By task id, the highest attempt that has moved an item.
-  std::map<std::string, std::uint64_t> list_moved_items(Duration now, std::uint32_t site);
-  // From now on, the attempts above `max_attempt` are for another item.
-  void replace_item(std::uint32_t site, const std::string& task_id, std::uint64_t max_attempt) {
-    replaced_attempts_[{site, task_id}] = max_attempt;
-  }
-  // Whether any attempt has moved the item that `attempt` is for.
-  bool has_moved_item(Duration now, std::uint32_t site, const std::string& task_id,
-                      std::uint64_t attempt);
+  // Whether any attempt has moved the task's item.
+  bool has_moved_item(Duration now, std::uint32_t site, const std::string& task_id);
   // Whether a running robot may still close its gripper for an attempt of at most `max_attempt`.
   bool holds_permit(Duration now, std::uint32_t site, const std::string& task_id,
                     std::uint64_t max_attempt);
@@ -84,7 +77,6 @@ class Fleet {
   std::deque<RobotShard> shards_;
   std::vector<std::uint32_t> key_generations_;  // Per robot.
   // By site and task id.
-  std::map<std::pair<std::uint32_t, std::string>, std::uint64_t> replaced_attempts_;
   std::set<std::uint32_t> paused_robots_;
   std::set<std::tuple<std::uint32_t, std::string, std::uint64_t>> polled_attempts_;
   // The robots that have had a stale disk or a clone, and whether the clone still runs.

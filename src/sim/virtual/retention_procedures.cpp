@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "ledger/numbering/generation.h"
 #include "ledger/state/task_retention.h"
 #include "sim/world/ledger_reader.h"
 #include "support/http/url.h"
@@ -23,33 +22,23 @@ Procedure RetentionProcedures::plan_archive(Duration offset) {
 Procedure RetentionProcedures::plan_id_reuse(std::uint32_t count) {
   return {[this, count]() mutable {
     const Duration now = context_.get_time();
-    for (; count > 0 && !released_ids_.empty(); --count) {
+    for (; count > 0 && !purged_picks_.empty(); --count) {
       const auto index =
-          static_cast<std::ptrdiff_t>(context_.random.draw_index(released_ids_.size()));
-      const auto entry = released_ids_.extract(std::next(released_ids_.begin(), index));
-      const std::string& task_id = entry.key();
-      const std::uint64_t max_attempt = std::max(
-          entry.mapped().max_attempt, context_.fleet.list_moved_items(now, site_)[task_id]);
+          static_cast<std::ptrdiff_t>(context_.random.draw_index(purged_picks_.size()));
+      const PurgeEvent purge =
+          purged_picks_.extract(std::next(purged_picks_.begin(), index)).mapped();
       context_.ledger.get_context().write_trace(
-          now, fmt::format("client site={} reuses task={} after attempt={}", site_, task_id,
-                           max_attempt));
+          now, fmt::format("client site={} submits the purged task={}", site_, purge.task_id));
       context_.history.record_event(
-          IdReuseEvent{now, site_, task_id, entry.mapped().time, max_attempt});
-      reused_attempts_[task_id] = max_attempt;
-      context_.fleet.replace_item(site_, task_id, max_attempt);
-      context_.warehouse.reuse_task_id(now, site_, task_id);
+          IdReuseEvent{now, site_, purge.task_id, purge.time, purge.attempt});
+      context_.warehouse.reuse_task_id(now, site_, purge.task_id);
     }
     return true;
   }};
 }
 
-void RetentionProcedures::forget_erased_ids() {
-  std::erase_if(released_ids_, [](const auto& entry) { return entry.second.is_erased; });
-}
-
-// The retention period must exceed the time for which a client repeats a submission.
 bool RetentionProcedures::try_advance_clocks(Duration offset) {
-  if (!context_.warehouse.try_end_resubmissions(context_.get_time())) {
+  if (!context_.warehouse.are_submissions_settled(context_.get_time())) {
     return false;
   }
   context_.clock_advances[context_.get_time()] += offset;
@@ -127,44 +116,12 @@ ProcedureStep RetentionProcedures::purge_tasks(std::vector<PurgeEvent> tasks) {
           task.time = *request_time;
           task.latency = context_.get_time() - task.time;
           context_.history.record_event(task);
-        }
-        if (response.status == 200 &&
-            nlohmann::json::parse(response.body).at("purged") == tasks.size()) {
-          release_ids(tasks);
+          if (task.state == TaskState::kPicked) {
+            purged_picks_[task.task_id] = task;
+          }
         }
         return response.status == 200;
       });
-}
-
-void RetentionProcedures::release_ids(const std::vector<PurgeEvent>& purged_tasks) {
-  const Duration time = purged_tasks.front().time;
-  auto moved_attempts = context_.fleet.list_moved_items(context_.get_time(), site_);
-  // An id stays in use until the item of its newest task has moved.
-  std::erase_if(moved_attempts,
-                [&](const auto& entry) { return entry.second <= reused_attempts_[entry.first]; });
-  std::uint32_t generation = 0;
-  for (const PurgeEvent& task : purged_tasks) {
-    if (task.state == TaskState::kPicked && task.attempt > reused_attempts_[task.task_id] &&
-        moved_attempts.erase(task.task_id) > 0) {
-      generation = std::max(generation, kAttemptSeries.get_generation(task.attempt));
-      released_ids_[task.task_id] = {time, task.attempt};
-    }
-  }
-  // An erased pick of an earlier generation is older than those tasks, so its id is free too.
-  for (const auto& [task_id, attempt] : moved_attempts) {
-    if (kAttemptSeries.get_generation(attempt) >= generation || released_ids_.contains(task_id)) {
-      continue;
-    }
-    requests_.push_back(context_.repeat_request(
-        site_, [path = "/tasks/" + task_id] { return OperatorRequest{path}; },
-        [this, task_id = task_id,
-         id = ReleasedId{time, attempt, /*is_erased=*/true}](const HttpResponse& response) {
-          if (response.status == 404) {
-            released_ids_[task_id] = id;
-          }
-          return true;
-        }));
-  }
 }
 
 }  // namespace fleetbrain::sim

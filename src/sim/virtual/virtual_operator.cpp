@@ -54,12 +54,9 @@ Result<std::vector<std::uint32_t>> VirtualOperator::start_fault(std::uint32_t fa
     return Error{fmt::format("faults[{}] ({}) could not be applied: {}", fault_index,
                              describe_fault(context_.scenario, fault), brains.error().message)};
   }
-  if (is_ledger_reset(fault)) {
-    retentions_[fault.site].forget_erased_ids();
-    // Step 2 of the recovery checklist. Without a purge, each replica's own records suffice.
-    if (context_.scenario.virtual_time.retention_days > 0) {
-      context_.ledger.share_records(SiteId{fault.site});
-    }
+  // Step 2 of the recovery checklist.
+  if (is_ledger_reset(fault) && context_.scenario.virtual_time.retention_days > 0) {
+    context_.ledger.share_records(SiteId{fault.site});
   }
   Procedure& procedure = procedures_[fault_index];
   if (fault.kind == FaultKind::kMemberChange) {

@@ -29,14 +29,12 @@ class TaskSubmitter {
         history_(history) {}
 
   void add_task(Duration now, const FeedTask& task);
-  // Submits a new task with the id and the content of an earlier one.
+  // Submits an earlier task again.
   void reuse_task_id(Duration now, const std::string& task_id);
   // Whether every submission has had a definite answer, and no earlier copy can still arrive.
   [[nodiscard]] bool is_settled(Duration now) const {
     return !has_unaccepted_tasks() && !has_requests_in_flight() && now >= settle_time_;
   }
-  // Requires is_settled.
-  void cancel_resubmissions() { due_tasks_.clear(); }
   // Abandons the tasks that are not yet accepted. Requests in flight still complete.
   void stop_submitting();
   void handle_timeout(Duration now);

@@ -38,15 +38,9 @@ bool Warehouse::is_drained(Duration min_time) const {
                              [&](const auto& client) { return client.is_drained(min_time); });
 }
 
-bool Warehouse::try_end_resubmissions(Duration now) {
-  if (!std::ranges::all_of(clients_,
-                           [&](auto& client) { return client.get_submitter().is_settled(now); })) {
-    return false;
-  }
-  for (WarehouseClient& client : clients_) {
-    client.get_submitter().cancel_resubmissions();
-  }
-  return true;
+bool Warehouse::are_submissions_settled(Duration now) {
+  return std::ranges::all_of(clients_,
+                             [&](auto& client) { return client.get_submitter().is_settled(now); });
 }
 
 void Warehouse::reuse_task_id(Duration now, std::uint32_t site, const std::string& task_id) {

@@ -18,9 +18,8 @@ class Warehouse : protected HttpTransport {
   void read_demands(Duration now, PoolController& pool);
   [[nodiscard]] bool is_drained(Duration min_time = {}) const;
   [[nodiscard]] bool is_finished() const;
-  // Ends the resubmission of all existing tasks. Returns false, and does nothing, while the outcome
-  // of a submission is unknown.
-  [[nodiscard]] bool try_end_resubmissions(Duration now);
+  // Whether every submission has had a definite answer.
+  [[nodiscard]] bool are_submissions_settled(Duration now);
   void reuse_task_id(Duration now, std::uint32_t site, const std::string& task_id);
 
  protected:

@@ -79,28 +79,22 @@ TEST_F(PurgeTest, UnexpiredPickLeavesTheFeed) {
   expect_violation("P3: the pick has not expired");
 }
 
-TEST_F(PurgeTest, ReusedIdMovesAnotherItem) {
-  add_reuse(SubmitResult::kCreated);
-  add_pick(6s, "t", 2);
-  add_final_state("t", TaskState::kPicked);
-  add_final_feed(1, {{2, "t", 2, 0}});
+TEST_F(PurgeTest, PurgedIdIsADuplicate) {
+  add_reuse(SubmitResult::kDuplicate);
+  add_final_state("t", TaskState::kMissing);
+  add_final_feed(1);
   expect_no_violation();
 }
 
-TEST_F(PurgeTest, ReusedIdIsPickedWithoutRunning) {
-  add_reuse(SubmitResult::kDuplicate);
-  add_final_state("t", TaskState::kPicked);
-  add_final_feed(1);
-  expect_violation("P3: the task is Picked, and the final feed lacks it");
-}
-
-TEST_F(PurgeTest, FinalReadOfTheEarlierTaskShowsTheLossOfAnAcceptedReuse) {
+TEST_F(PurgeTest, PurgedIdIsCreatedAndPickedAgain) {
   add_reuse(SubmitResult::kCreated);
   add_pick(6s, "t", 2);
   add_final_state("t", TaskState::kPicked);
-  add_event(FinalPickEvent{20s, 0, "t", 1});
   add_final_feed(1, {{2, "t", 2, 0}});
-  EXPECT_EQ(make_report().metrics.tasks_lost, 1);
+  EXPECT_THAT(list_violations(),
+              testing::IsSupersetOf({testing::HasSubstr("created twice"),
+                                     testing::HasSubstr("had been moved already"),
+                                     testing::HasSubstr("1 picks precede the final feed")}));
 }
 
 TEST_F(PurgeTest, ReusedIdIsRejectedWithoutAReset) {

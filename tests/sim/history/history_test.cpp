@@ -98,9 +98,9 @@ TEST_F(HistoryFileTest, RefusesCorruptBlockAndOtherVersion) {
   bytes[35] ^= 1;
   ASSERT_TRUE(replace_file(path, bytes));
   EXPECT_THAT(export_files(), HasSubstr("a.events: corrupt block at offset 20"));
-  bytes[7] = '4';
+  bytes[7] = '5';
   ASSERT_TRUE(replace_file(path, bytes));
-  EXPECT_THAT(export_files(), HasSubstr("the signature is not FBHIST03"));
+  EXPECT_THAT(export_files(), HasSubstr("the signature is not FBHIST04"));
 }
 
 TEST_F(HistoryFileTest, RefusesSecondWriterWithTheSameName) {

@@ -1,10 +1,10 @@
-#include "ledger/retention_fixture.h"
+#include "ledger/released_ids/released_id_fixture.h"
 
 namespace fleetbrain {
 namespace {
 
 // The backup holds the earlier task with id "a" as queued, and the later one is reported first.
-class ReusedIdContentTest : public RetentionTest {
+class ReusedIdContentTest : public ReleasedIdTest {
  protected:
   void restore_and_report_later_task(Outcome::Kind kind, bool has_purge_record = true) {
     proto::LedgerRequest request = make_submit_request("a", {.priority = 3, .payload = "1"});

@@ -1,9 +1,9 @@
-#include "ledger/retention_fixture.h"
+#include "ledger/released_ids/released_id_fixture.h"
 
 namespace fleetbrain {
 namespace {
 
-class PurgedOutcomeTest : public RetentionTest {
+class PurgedOutcomeTest : public ReleasedIdTest {
  protected:
   // Returns a pick of task "a" that a restore has erased, and that its robot has not reported.
   Outcome erase_pick() {
@@ -21,6 +21,7 @@ class PurgedOutcomeTest : public RetentionTest {
 };
 
 TEST_F(PurgedOutcomeTest, LatePickOfACancelledTaskLeavesALaterTaskQueued) {
+  restored_version = kLedgerVersion4;
   const Outcome outcome = erase_pick();
   cancel_task("a");
   expire_and_purge_task("a");
@@ -38,6 +39,7 @@ TEST_F(PurgedOutcomeTest, LatePickOfACancelledTaskLeavesALaterTaskQueued) {
 }
 
 TEST_F(PurgedOutcomeTest, LatePickDoesNotAbsorbALaterSubmission) {
+  restored_version = kLedgerVersion4;
   const Outcome outcome = erase_pick();
   cancel_task("a");
   expire_and_purge_task("a");
@@ -47,6 +49,7 @@ TEST_F(PurgedOutcomeTest, LatePickDoesNotAbsorbALaterSubmission) {
 }
 
 TEST_F(PurgedOutcomeTest, LatePickOfATaskThatRanAgainIsCounted) {
+  restored_version = kLedgerVersion4;
   const Outcome outcome = erase_pick();
   ASSERT_EQ(robot.pick_task(), "a");
   expire_and_purge_task("a");
@@ -202,6 +205,7 @@ TEST_F(PurgedOutcomeTest, ReportBeforeOtherRobotsHidesAResolvedPickFromItsConsum
 }
 
 TEST_F(PurgedOutcomeTest, RepeatedPurgeKeepsTheUnexpiredPicksThatWereReportedEarlier) {
+  restored_version = kLedgerVersion4;
   const MemoryStateStore backup = site.store;
   const Outcome old_pick = pick_task("old");
   expire_and_purge_task("old");
@@ -219,6 +223,7 @@ TEST_F(PurgedOutcomeTest, RepeatedPurgeKeepsTheUnexpiredPicksThatWereReportedEar
 }
 
 TEST_F(PurgedOutcomeTest, RaisedRetentionKeepsAPickThatAnErasedPurgeHadPassed) {
+  restored_version = kLedgerVersion4;
   const MemoryStateStore backup = site.store;
   const Outcome kept_pick = pick_task("kept");
   pick_task("purged");
@@ -281,6 +286,7 @@ TEST_F(PurgedOutcomeTest, ThreePicksOfOneIdAreCountedInAnyOrder) {
 }
 
 TEST_F(PurgedOutcomeTest, IdThatAnotherHistoryHasPurgedIsRefusedDespiteAnAlarm) {
+  restored_version = kLedgerVersion4;
   const MemoryStateStore empty_backup = site.store;
   const Outcome outcome = pick_task("a");
   const MemoryStateStore original_store = site.store;
@@ -295,7 +301,7 @@ TEST_F(PurgedOutcomeTest, IdThatAnotherHistoryHasPurgedIsRefusedDespiteAnAlarm) 
   EXPECT_EQ(submit_task("a").kind(), SubmitResult::KIND_CONFLICT);
 }
 
-class StartedTaskInBackupTest : public RetentionTest {
+class StartedTaskInBackupTest : public ReleasedIdTest {
  protected:
   // Takes `backup` while task "a" is started, and then picks and purges it.
   Outcome pick_and_purge_task() {
@@ -314,6 +320,7 @@ class StartedTaskInBackupTest : public RetentionTest {
 };
 
 TEST_F(StartedTaskInBackupTest, ReusedIdIsRefusedBeforeTheReport) {
+  restored_version = kLedgerVersion4;
   const Outcome outcome = pick_and_purge_task();
   restore_backup(backup);
   EXPECT_EQ(submit_task("a").kind(), SubmitResult::KIND_CONFLICT);

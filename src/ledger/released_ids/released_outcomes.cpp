@@ -1,9 +1,9 @@
-#include "ledger/state/purged_outcomes.h"
+#include "ledger/released_ids/released_outcomes.h"
 
 #include <algorithm>
 
+#include "ledger/released_ids/released_tasks.h"
 #include "ledger/state/attempt_history.h"
-#include "ledger/state/task_retention.h"
 #include "ledger/state/unreported_attempts.h"
 
 namespace fleetbrain {
@@ -16,13 +16,6 @@ bool is_purged_sequence(const SiteHistory& history, std::uint32_t generation,
          history.make_cursor(sequence).generation() == generation;
 }
 
-// After a reinstatement, robots report every retained pick, however old.
-bool is_purged_pick(const SiteHistory& history, const proto::Outcome& outcome) {
-  return std::ranges::any_of(outcome.feed_positions(), [&](const proto::LedgerPosition& position) {
-    return is_purged_sequence(history, position.generation(), position.pick_count());
-  });
-}
-
 // Whether this history has assigned the attempt, so that only a purge can have removed it.
 bool has_held_assignment(const SiteHistory& history, const proto::Outcome& outcome) {
   const proto::LedgerPosition& position = outcome.assignment_position();
@@ -33,7 +26,7 @@ bool has_held_assignment(const SiteHistory& history, const proto::Outcome& outco
 }
 
 bool has_tombstone(const TaskTable& tasks, const proto::AttemptKey& key) {
-  return key.attempt() <= tasks.read_tombstone(key.task_id()).attempt();
+  return key.attempt() <= tasks.read_released_id(key.task_id()).attempt();
 }
 
 // Whether the later attempts of `task` are those that this history assigned after a recovery had
@@ -179,6 +172,14 @@ void separate_later_task(TaskTransaction& transaction, const proto::Outcome& out
 
 }  // namespace
 
+// After a reinstatement, robots report every retained pick, however old.
+bool is_purged_pick(const SiteHistory& history, const proto::Outcome& outcome) {
+  return has_released_ids(history.get_record()) &&
+         std::ranges::any_of(outcome.feed_positions(), [&](const proto::LedgerPosition& position) {
+           return is_purged_sequence(history, position.generation(), position.pick_count());
+         });
+}
+
 bool is_outcome_of_purged_task(const TaskTable& tasks, const SiteHistory& history,
                                const std::optional<proto::Task>& task,
                                const proto::Outcome& outcome) {
@@ -187,7 +188,7 @@ bool is_outcome_of_purged_task(const TaskTable& tasks, const SiteHistory& histor
   if (is_purged_pick(history, outcome)) {
     return true;
   }
-  if (generation >= history.get_generation()) {
+  if (generation >= history.get_generation() || !has_released_ids(history.get_record())) {
     return false;
   }
   if (task &&
@@ -217,10 +218,7 @@ bool is_new_outcome_of_purged_task(const TaskTable& tasks, const SiteHistory& hi
 
 void record_outcome_of_purged_task(TaskTransaction& transaction, RobotId robot_id,
                                    const proto::Outcome& outcome) {
-  if (!is_new_outcome_of_purged_task(transaction.tasks, transaction.history, outcome)) {
-    return;
-  }
-  proto::TaskTombstone::CountedPick pick;
+  proto::ReleasedId::CountedPick pick;
   pick.set_attempt(outcome.key().attempt());
   if (is_uncounted_pick(transaction.tasks, transaction.history, outcome)) {
     proto::Task task;
@@ -234,14 +232,14 @@ void record_outcome_of_purged_task(TaskTransaction& transaction, RobotId robot_i
     pick.set_sequence(task.pick_sequence());
     separate_later_task(transaction, outcome);
   }
-  transaction.tasks.store_tombstone(outcome.key(), pick);
+  transaction.tasks.store_released_id(outcome.key(), pick);
 }
 
 std::optional<std::uint64_t> find_purged_pick_sequence(const TaskTable& tasks,
                                                        const proto::AttemptKey& key) {
-  const proto::TaskTombstone tombstone = tasks.read_tombstone(key.task_id());
-  const auto pick = std::ranges::find(tombstone.picks(), key.attempt(),
-                                      &proto::TaskTombstone::CountedPick::attempt);
+  const proto::ReleasedId tombstone = tasks.read_released_id(key.task_id());
+  const auto pick =
+      std::ranges::find(tombstone.picks(), key.attempt(), &proto::ReleasedId::CountedPick::attempt);
   return pick != tombstone.picks().end() ? std::optional(pick->sequence()) : std::nullopt;
 }
 

@@ -1,4 +1,4 @@
-#include "ledger/state/clock_history.h"
+#include "ledger/released_ids/clock_history.h"
 
 #include <algorithm>
 #include <cstdlib>
@@ -11,6 +11,7 @@ namespace {
 // Exceeds the ordinary difference between the clocks of two leaders.
 constexpr std::int64_t kResolutionMs = 60'000;
 constexpr int kMaxForwardStepCount = 16;
+constexpr std::int64_t kMinForwardStepMs = 7'200'000;
 
 // Returns 0 if the site has no pick, or its newest one is purged.
 std::int64_t read_newest_pick_time_ms(StateStore& store) {
@@ -63,7 +64,7 @@ void ClockHistory::record_time(std::int64_t time_ms) {
   }
   if (time_ms < record_.time_ms()) {
     add_setbacks(time_ms);
-  } else if (record_.time_ms() != 0 && time_ms - record_.time_ms() > 2 * kMaxCommandIntervalMs) {
+  } else if (record_.time_ms() != 0 && time_ms - record_.time_ms() > kMinForwardStepMs) {
     auto& start_times_ms = *record_.mutable_step_start_times_ms();
     if (start_times_ms.size() == kMaxForwardStepCount) {
       start_times_ms.erase(start_times_ms.begin());

@@ -1,14 +1,14 @@
 // A task that ran again because its robot was accepted as unreported is no reuse of its id.
 
-#include "ledger/retention_fixture.h"
+#include "ledger/released_ids/released_id_fixture.h"
 
 namespace fleetbrain {
 namespace {
 
-class RepeatedTaskTest : public RetentionTest {
+class RepeatedTaskTest : public ReleasedIdTest {
  protected:
   void SetUp() override {
-    RetentionTest::SetUp();
+    ReleasedIdTest::SetUp();
     submit_task("a");
     backup = site.store;
   }
@@ -79,6 +79,7 @@ TEST_F(RepeatedTaskTest, SecondRunInADiscardedGenerationClosesALaterTaskOnlyWith
 }
 
 TEST_F(RepeatedTaskTest, IdThatAnotherHistoryHasPurgedIsRefusedDespiteARequeue) {
+  restored_version = kLedgerVersion4;
   const proto::AttemptKey key = robot.start_task();
   robot.report_outcome(key, Outcome::KIND_UNKNOWN);
   site.advance_time(kMaxPermitLifetime);

@@ -8,18 +8,12 @@
 
 namespace fleetbrain {
 
-// The backward steps of Command.time_ms, from ledger version 4 on. A time after such a step is too
+// The backward steps of Command.time_ms, in ledger version 4. A time after such a step is too
 // early if the clock was slow, which is assumed once it is halfway back to its previous value.
 class ClockHistory {
  public:
-  // A site with a retention period commits a command at least this often.
-  static constexpr std::int64_t kMaxCommandIntervalMs = 3'600'000;
-
   explicit ClockHistory(StateStore& store);
 
-  [[nodiscard]] bool is_command_due(std::int64_t now_ms) const {
-    return now_ms - record_.time_ms() >= kMaxCommandIntervalMs;
-  }
   // Returns the latest time at which a command with `time_ms` can have been issued, according to a
   // clock that shows `now_ms`.
   [[nodiscard]] std::int64_t get_latest_time_ms(std::int64_t time_ms, std::int64_t now_ms) const;
