@@ -1,8 +1,8 @@
 """A camera arm must leave an owner whose path passes probes, but no request or no chunk (P4).
 
-Six arms send 12 kB to three brains. The path to one owner drops large uplink packets without an ICMP
-error, and later the path to another owner drops large downlink packets. No arm may be in fallback for
-more than 2 s, or change its owner more than twice for each fault.
+Six arms send 12 kB to three brains. The path to one owner drops large uplink packets without an
+ICMP error, and later the path to another owner drops large downlink packets. No arm may be in
+fallback for more than 2 s, or change its owner more than twice for each fault.
 
 Control: those paths drop every packet.
 """
