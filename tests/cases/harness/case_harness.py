@@ -146,7 +146,7 @@ class Project:
 
 
 def get_released_project(version):
-    """Returns a release that scripts/test_upgrade.sh has built."""
+    """Returns a release that scripts/build_release.sh has built."""
     directory = os.environ.get("FLEETBRAIN_RELEASES_DIRECTORY")
     return Project(Path(directory or PROJECT.directory / "build/released") / version)
 

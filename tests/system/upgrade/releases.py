@@ -1,4 +1,4 @@
-"""The releases that scripts/test_upgrade.sh has built."""
+"""The releases that scripts/build_release.sh has built."""
 
 import os
 import sys
