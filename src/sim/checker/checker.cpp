@@ -77,6 +77,7 @@ class ShardChecker {
     check_input_isolation(robot, availability_, totals);
     measure_ticks(robot, totals);
     measure_failovers(robot, totals);
+    measure_time_budget(robot, totals);
     measure_exchanges(robot, totals);
   }
 

@@ -18,6 +18,21 @@ bool takes_brain(const RobotHistory& robot, const AppliedFault& applied, std::ui
           (fault.kind == kPartition && fault.peers != PartitionPeers::kBrains));
 }
 
+TimePart get_failover_part(FaultKind kind) {
+  switch (kind) {
+    case FaultKind::kBrainPause:
+      return TimePart::kPauseFailover;
+    case FaultKind::kPartition:
+      return TimePart::kPartitionFailover;
+    case FaultKind::kWanOutage:
+      return TimePart::kWanFailover;
+    case FaultKind::kBrainPreempt:
+      return TimePart::kPreemptionFailover;
+    default:
+      return TimePart::kKillFailover;
+  }
+}
+
 // Absent if the fault did not take the robot's owner, or caused neither a move nor a fallback.
 std::optional<Duration> measure_failover(const RobotHistory& robot, const Boot& boot,
                                          const AppliedFault& applied) {
@@ -56,6 +71,8 @@ void measure_failovers(const RobotHistory& robot, Totals& totals) {
       }
       if (const std::optional<Duration> duration = measure_failover(robot, boot, applied)) {
         totals.failover.add_sample(*duration);
+        totals.time_budget.add_sample(get_failover_part(applied.fault->kind), *duration,
+                                      robot.get_name());
       }
     }
   }

@@ -56,6 +56,7 @@ class BasicHistogram {
   [[nodiscard]] double get_quantile_ms(double quantile) const {
     return get_quantile(quantile) / 1000;
   }
+  [[nodiscard]] std::uint64_t get_count() const { return sample_count_; }
   [[nodiscard]] double get_mean() const {
     return sample_count_ == 0 ? 0 : static_cast<double>(sum_) / static_cast<double>(sample_count_);
   }

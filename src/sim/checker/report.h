@@ -56,6 +56,36 @@ struct FaultSpan {
   std::uint64_t owner_change_count = 0;
 };
 
+struct TimeBudgetPart {
+  std::string name;
+  std::uint64_t count = 0;
+  double p50_ms = 0;
+  double p90_ms = 0;
+  double p99_ms = 0;
+  double last_ms = 0;
+  std::string last_subject;  // The robot or brain of the longest sample.
+};
+
+// A brain or a robot, with the chunks that a model computed and that ran.
+struct SlowSubject {
+  double latency_p99_ms = 0;
+  double latency_p50_ms = 0;
+  std::uint64_t chunk_count = 0;
+  std::string name;
+  friend auto operator<=>(const SlowSubject&, const SlowSubject&) = default;
+};
+
+inline std::string format_brain_name(std::uint32_t brain) {
+  return "brain " + std::to_string(brain);
+}
+
+// Where the time goes.
+struct TimeBudget {
+  std::vector<TimeBudgetPart> parts;  // Those with samples.
+  std::vector<SlowSubject> slowest_brains;
+  std::vector<SlowSubject> slowest_robots;
+};
+
 struct Report {
   ReportMetrics metrics;
   // The earliest ones of each promise, in time order; metrics.violation_count counts all.
@@ -66,6 +96,7 @@ struct Report {
   std::uint64_t history_hash = 0;
   // The robots with the most avoidable fallback, as "<site>/<robot id>" and milliseconds.
   std::vector<std::pair<std::string, double>> worst_robots;
+  TimeBudget time_budget;
   std::vector<TimelinePoint> timeline;
   std::vector<FaultSpan> faults;  // In order of their starts.
 

@@ -246,6 +246,16 @@ void add_worst_robots(Totals& totals, Report& report) {
   report.metrics.worst_robot_avoidable_ms = robots.empty() ? 0 : report.worst_robots[0].second;
 }
 
+void add_time_budget(const RunContext& context, TimeBudgetTotals& budget, Report& report) {
+  for (auto brain = context.scenario->brains.count; brain < context.brains.size(); ++brain) {
+    if (const std::optional<Duration> time = budget.find_first_chunk_time(brain)) {
+      budget.add_sample(TimePart::kBrainJoin, *time - context.brains[brain].ready_time,
+                        format_brain_name(brain));
+    }
+  }
+  report.time_budget = budget.make_budget();
+}
+
 ExpectationResult evaluate_expectation(const Expectation& expectation,
                                        const ReportMetrics& metrics) {
   ExpectationResult result{expectation};
@@ -287,6 +297,7 @@ Report build_report(const RunContext& context, const Availability& availability,
   add_timeline(context, availability, totals, report);
   add_faults(context, totals, report);
   add_worst_robots(totals, report);
+  add_time_budget(context, totals.time_budget, report);
   totals.truncate_violations();
   report.violations = std::move(totals.violations);
   report.errors = std::move(totals.errors);

@@ -22,6 +22,9 @@ void measure_ticks(const RobotHistory& robot, Totals& totals);
 // Measures the time from each fault that takes the robot's owner to a tick under another.
 void measure_failovers(const RobotHistory& robot, Totals& totals);
 
+// Measures the parts of each chunk's life, and the waits after a power-on or an outage.
+void measure_time_budget(const RobotHistory& robot, Totals& totals);
+
 // Measures latency, late and fenced chunks, and traffic.
 void measure_exchanges(const RobotHistory& robot, Totals& totals);
 

@@ -70,6 +70,7 @@ void Totals::merge_from(const Totals& other) {
   scene_hold += other.scene_hold;
   failover += other.failover;
   observation_bytes += other.observation_bytes;
+  time_budget.merge_from(other.time_budget);
   add_members(active, other.active);
   for (std::size_t index = 0; index < bystanders.size(); ++index) {
     bystanders[index].before += other.bystanders[index].before;

@@ -9,6 +9,7 @@
 #include "sim/checker/histogram.h"
 #include "sim/checker/report.h"
 #include "sim/checker/run_context.h"
+#include "sim/checker/time_budget.h"
 
 namespace fleetbrain::sim {
 
@@ -128,6 +129,7 @@ class Totals {
   Histogram scene_hold;
   Histogram failover;
   Histogram observation_bytes;
+  TimeBudgetTotals time_budget;
   ActiveTotals active;
   std::map<std::uint32_t, Counters> active_counters;  // By site; only of ticks and of chunks run.
   // By site and kPickRateWindow of the measured time.

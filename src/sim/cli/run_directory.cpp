@@ -33,6 +33,7 @@ Result<> prepare_run_directory(const fs::path& directory, const Scenario& scenar
   }
   fs::remove(directory / "report.json");
   fs::remove(directory / "report.html");
+  fs::remove(directory / "time_budget.md");
   return replace_file(get_scenario_path(directory), render_scenario(scenario));
 }
 
@@ -63,6 +64,8 @@ Result<ExitStatus> check_run_directories(const std::vector<fs::path>& directorie
   RETURN_IF_ERROR(
       replace_file(output_directory / "report.json", render_report_json(*scenario, *report)));
   RETURN_IF_ERROR(replace_file(html_path, render_report_html(*scenario, *report)));
+  RETURN_IF_ERROR(
+      replace_file(output_directory / "time_budget.md", render_time_budget(report->time_budget)));
   std::cout << "Report: " << html_path.string() << '\n'
             << render_summary(*scenario, *report) << std::flush;
   return report->get_exit_status();

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "sim/report/report_output.h"
+#include "sim/report/time_budget_tables.h"
 #include "sim/report/time_plot.h"
 #include "sim/scenario/scenario_file.h"
 
@@ -95,6 +96,22 @@ std::string render_fault_table(const std::vector<FaultSpan>& faults) {
          "that of overlapping faults. The plots mark the faults by number.</p>\n";
 }
 
+std::string render_time_tables(const TimeBudget& budget) {
+  std::string html = "<h2>Where the time goes</h2>\n";
+  for (const TextTable& table : make_time_budget_tables(budget)) {
+    html += "<div class=\"table\"><table>\n";
+    for (const std::vector<std::string>& row : table) {
+      html += "<tr>";
+      for (const std::string& cell : row) {
+        html += (&row == &table.front() ? "<th>" : "<td>") + escape_html(cell);
+      }
+      html += "</tr>\n";
+    }
+    html += "</table></div><br>\n";
+  }
+  return html;
+}
+
 std::string format_limit(const ExpectationResult& result) {
   const char* const met_text = result.value ? "met" : "skipped";
   return fmt::format(R"(<b class="{}">{}</b> {})", result.is_met ? "pass" : "fail",
@@ -135,6 +152,7 @@ std::string render_report_html(const Scenario& scenario, const Report& report) {
                       [](const auto& robot) {
                         return fmt::format("{}: {} ms", escape_html(robot.first), robot.second);
                       });
+  html += render_time_tables(report.time_budget);
   html += render_metrics(metrics);
   return html + fmt::format(
                     "<h2>Scenario</h2>\n<details><summary>All keys, as run</summary>"

@@ -12,6 +12,9 @@ std::string render_report_json(const Scenario& scenario, const Report& report);
 // A page that needs no script and no other file.
 std::string render_report_html(const Scenario& scenario, const Report& report);
 
+// Markdown tables.
+std::string render_time_budget(const TimeBudget& budget);
+
 // The text for the terminal.
 std::string render_summary(const Scenario& scenario, const Report& report);
 
