@@ -25,6 +25,7 @@ struct TaskArguments {
   std::string group;
   std::string due_time;
   TimeFormat time_format;
+  bool accepts_all_rows = false;
   std::string state;
   std::string after;
   std::size_t limit = 100;
@@ -166,6 +167,7 @@ Result<> submit_task_file(const GlobalOptions& options, const TaskArguments& arg
       arguments.file,
       {.validate_record = [](const nlohmann::json& task) { return validate_task(task.dump()); },
        .time_format = arguments.time_format,
+       .refuses_summary_rows = !arguments.accepts_all_rows,
        .unknown_column_hint = ", or a column payload.NAME"});
   RETURN_IF_ERROR(tasks);
   const Result<Json> results = post_in_pages(options, arguments, "tasks", *tasks);
@@ -292,6 +294,10 @@ Result<> run_set_priority(const GlobalOptions& options, const TaskArguments& arg
 void add_submit_options(CLI::App& command, TaskArguments& arguments) {
   CLI::Option* file = command.add_option("--file", arguments.file,
                                          "Tasks as CSV, JSON Lines or a JSON array; - is stdin");
+  command
+      .add_flag("--all-rows", arguments.accepts_all_rows,
+                "Every CSV row is a task, even if it looks like a footer or a total")
+      ->needs(file);
   command.add_option("id", arguments.id, "Unique within the site")->excludes(file);
   command.add_option("--robot", arguments.robot, "The only robot that may run it")
       ->check(CLI::Range(0U, UINT32_MAX))

@@ -7,7 +7,6 @@
 
 #include <algorithm>
 #include <array>
-#include <optional>
 
 #include "api/strict_json.h"
 #include "cli/task_file.h"
@@ -72,29 +71,6 @@ std::string normalize_column_name(std::string_view column) {
   return name;
 }
 
-std::vector<std::string> split_words(const std::string& text) {
-  return absl::StrSplit(absl::StrReplaceAll(absl::AsciiStrToLower(text),
-                                            {{"\u00A0", " "}, {"\u3000", " "}, {"：", ":"}}),
-                        absl::ByAnyChar(" ()"), absl::SkipEmpty());
-}
-
-// True for a label such as "Total:" or "wave-7 Total", but not for "total-7".
-bool has_total_word(const std::string& text) {
-  // Only ASCII letters are compared without regard to case.
-  constexpr std::string_view kWords =
-      " total totals subtotal subtotals sub-total grandtotal sum count average rows records"
-      " summe gesamt insgesamt ergebnis gesamtergebnis teilergebnis gesamtsumme zwischensumme"
-      " endsumme anzahl gesamtanzahl somme sous-total totaux totaal subtotaal eindtotaal totale"
-      " totali subtotale somma totales suma totais soma summa totalsumma delsumma totalt totalsum"
-      " hovedtotal yhteensä razem ogółem celkem celkom součet spolu összesen Összesen végösszeg "
-      "toplam"
-      " ukupno skupaj jumlah tổng Итог Итого итог итого ИТОГО Всего всего ВСЕГО Разом Всього"
-      " Σύνολο 合計 総計 小計 集計 總計 合计 总计 小计 汇总 합계 총합계 소계 รวม المجموع الإجمالي ";
-  return std::ranges::any_of(split_words(text), [&](const std::string& word) {
-    return kWords.find(fmt::format(" {} ", trim_text(word, ":.*=-"))) != std::string_view::npos;
-  });
-}
-
 // True for the header of a concatenated file with other columns or another delimiter.
 bool is_header_row(const CsvRow& row, const std::string& id) {
   constexpr std::array<std::string_view, 8> kColumns = {
@@ -108,13 +84,6 @@ bool is_header_row(const CsvRow& row, const std::string& id) {
   }
   const std::vector<std::string> cells = absl::StrSplit(id, absl::ByAnyChar(",;\t"));
   return std::ranges::any_of(cells, is_id_column);
-}
-
-// True for "$12.50", "USD 5" and "3 kg", but not for "A-12".
-bool is_formatted_number(const std::string& text) {
-  const std::string prefix = text.substr(0, text.find_first_of(kDecimalDigits));
-  return prefix != text && (prefix.ends_with(' ') || prefix.ends_with('$') ||
-                            std::ranges::none_of(prefix, absl::ascii_isalpha));
 }
 
 // True for a spreadsheet's error value, such as #N/A or #REF!, and for a cell that looks empty.
@@ -135,68 +104,19 @@ bool is_utf8(const std::string& text) {
 
 }  // namespace
 
-std::optional<std::string> CsvLayoutChecker::find_total_label(const CsvRow& row, std::uint64_t id) {
-  const auto label = std::ranges::find_if(row, [&](const auto& cell) {
-    return id != 0 && (has_total_word(cell.second) ||
-                       cell.second.starts_with(groups_[std::string(cell.first)].text + " "));
-  });
-  const auto are_other_cells = [&](const auto& predicate) {
-    return std::ranges::all_of(
-        row, [&](const auto& cell) { return &cell == &*label || predicate(cell.second); });
-  };
-  if (label == row.end() || !are_other_cells(is_formatted_number)) {
-    return std::nullopt;
-  }
-  // 3 both follows 1 and 2, and is their sum. "Total" is then a label, and "Total Care" a name.
-  const std::vector<std::string> words = split_words(label->second);
-  if (previous_id_ != 0 && id == previous_id_ + 1 && !std::ranges::all_of(words, has_total_word)) {
-    return std::nullopt;
-  }
-  const RowGroup& group = groups_[std::string(label->first)];
-  // In any language, a spreadsheet's subtotal extends the group's text, as in "wave-7 Count", and
-  // applies one function to all of its columns. A count skips empty cells.
-  const auto is_count = [&](const std::string& text) {
-    const nlohmann::json count = convert_integer_cell(text);
-    return count.is_number() && count <= group.row_count;
-  };
-  const bool is_total =
-      id == group.id_sum ||
-      (has_total_word(label->second) ? id <= row_count_ || id == id_sum_
-                                     : id == group.row_count && are_other_cells(is_count));
-  return is_total ? std::optional(label->second) : std::nullopt;
-}
-
-Result<> CsvLayoutChecker::check_data_row(const CsvRow& row) {
+const std::string* find_id_cell(const CsvRow& row) {
   const auto cell = std::ranges::find_if(
       row, [](const auto& entry) { return normalize_column_name(entry.first) == "id"; });
-  if (cell == row.end()) {
-    return {};
-  }
-  const std::string& id = cell->second;
+  return cell == row.end() ? nullptr : &cell->second;
+}
+
+Result<> check_id_cell(const CsvRow& row, const std::string& id) {
   if (is_header_row(row, id)) {
     return Error{"the row is a second header that differs from the first; use separate files"};
   }
   if (is_missing_value(id)) {
     return Error{fmt::format("id={} is blank or a spreadsheet's error value", quote_value(id))};
   }
-  const std::uint64_t number = parse_integer<std::uint64_t>(id).value_or(0);
-  const std::optional<std::string> label = find_total_label(row, number);
-  if (label || has_total_word(id) || id == "(1 row)") {
-    return Error{
-        fmt::format("{} marks a row of totals; remove that row, or use JSON for such a task",
-                    quote_value(label.value_or(id)))};
-  }
-  for (const auto& [column, text] : row) {
-    RowGroup& group = groups_[std::string(column)];
-    if (group.text != text) {
-      group = {.text = text};
-    }
-    ++group.row_count;
-    group.id_sum += number;
-  }
-  id_sum_ += number;
-  previous_id_ = number;
-  ++row_count_;
   return {};
 }
 

@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "api/strict_json.h"
+#include "cli/summary_rows.h"
 #include "cli/task_csv.h"
 #include "support/common/check.h"
 #include "support/common/file.h"
@@ -80,9 +81,24 @@ Result<std::vector<Json>> parse_task_lines(const std::string& path, const std::s
 Result<std::vector<Json>> parse_task_rows(const std::string& path, const std::string& text,
                                           const RecordFormat& format) {
   std::vector<Json> tasks;
-  CsvLayoutChecker layout_checker;
+  SummaryRowDetector detector;
+  if (format.refuses_summary_rows) {
+    // The second pass reports the file's first error.
+    std::ignore = read_csv_rows(text, "id", [&](const CsvRow& row) -> Result<> {
+      if (const std::string* id = find_id_cell(row)) {
+        detector.add_id(*id);
+      }
+      return {};
+    });
+  }
   const Result<> result = read_csv_rows(text, "id", [&](const CsvRow& row) -> Result<> {
-    RETURN_IF_ERROR(layout_checker.check_data_row(row));
+    const std::string* id = find_id_cell(row);
+    if (id != nullptr) {
+      RETURN_IF_ERROR(check_id_cell(row, *id));
+    }
+    if (id != nullptr && format.refuses_summary_rows) {
+      RETURN_IF_ERROR(detector.check_row(row, *id));
+    }
     Result<nlohmann::json> task = convert_csv_row(row, format.time_format);
     RETURN_IF_ERROR(task);
     RETURN_IF_ERROR(format.validate_record(*task));

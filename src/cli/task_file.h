@@ -17,6 +17,7 @@ struct RecordFormat {
   // Fails if the API would refuse `record` as malformed. It may complete `record` first.
   std::function<Result<>(nlohmann::json& record)> validate_record;
   TimeFormat time_format;
+  bool refuses_summary_rows = false;     // See SummaryRowDetector.
   std::string_view unchecked_field;      // See parse_json_stream.
   std::string_view unknown_column_hint;  // Appended to the error about an unknown CSV column.
 };

@@ -1,5 +1,7 @@
 """`task submit --file` with CSV as spreadsheets save it."""
 
+import random
+import string
 from pathlib import Path
 
 from local_cluster import LocalCluster
@@ -54,7 +56,7 @@ def test_ambiguous_file_names_its_cause(cluster: LocalCluster, tmp_path: Path) -
         (b"id\na\nGesamtergebnis\n", "row of totals"),
         ("id\na\nTotal g\xe9n\xe9ral\n".encode(), "row of totals"),
         (b"group,id\nw,a\nTotal,1\n", "row of totals"),
-        (b"group,id\nw,a\nw,b\nGrand Count,2\n", ":4: \"Grand Count\" marks a row of totals"),
+        (b"group,id\nw,a\nw,b\nGrand Count,2\n", ":4: id=\"2\" lacks the shape"),
         (b"group,id\nv,4501\nw,4502\nTotal,9003\n", "row of totals"),
         (b"group,id\nv,7\nw,4501\nw,4502\nw Som,9003\n", "row of totals"),
         (b"id,group\na,w\n1,w Aantal\n", "row of totals"),
@@ -81,6 +83,38 @@ def test_ambiguous_file_names_its_cause(cluster: LocalCluster, tmp_path: Path) -
     path.write_text("id,payload.item,payload.quantity\n"
                     "8,Tea,1\n7,Milk,1\n6,Juice,1\n5,Cola,2\n4,Cola Zero,2\n")
     assert "5 new" in cluster.run_command(*SUBMIT, path).stdout
+
+
+def test_footer_in_any_words_is_refused(cluster: LocalCluster, tmp_path: Path) -> None:
+    path = tmp_path / "tasks.csv"
+    header = "id,payload.bin,payload.quantity\n"
+    footers = ["Everything,,18", "End of report,,", "Printed by,J. Smith,", "Generated,2027-01-10,",
+               "Page 1 of 1,,", "*** END ***,,", "2 rows selected.,,", "Lines:2,,", "kaikki,,18",
+               "Πλήθος,,2", "2,,18", "2,Everything,18", "CONFIDENTIAL,,"]
+    files = [f"{header}{ids[0]},A-12,6\n{ids[1]},A-13,12\n{footer}\n" for footer in footers
+             for ids in (("SO-17", "SO-18"), ("4501", "4502"), ("SO 1001", "SO 1002"))]
+    files += [f"{header}Everything,,18\nSO-17,A-12,6\nSO-18,A-13,12\n",
+              f"{header}SO-17,A-12,6\n10.01.2027,,\n",
+              f"{header}Apple,,6\nPear,,12\nFruit,,18\n"]
+    for text in files:
+        path.write_text(text)
+        assert "--all-rows" in cluster.run_command(*SUBMIT, path, expected_status=1).stderr, text
+    assert cluster.run_json_command("task", "list", "north") == []
+    assert "3 new" in cluster.run_command(*SUBMIT, path, "--all-rows").stdout
+
+
+def test_ids_of_one_shape_are_accepted(cluster: LocalCluster, tmp_path: Path) -> None:
+    path = tmp_path / "tasks.csv"
+    generator = random.Random(1)
+    for ids in [
+        generator.sample(range(1, 10), 9), range(10, 100, 10), "abc",
+        ["SO-17", "RMA_4", "order-a", "4711", "wms:1:a"], ["Total 7", "Total 8", "Order 9"],
+        ["".join(generator.choices(string.ascii_letters + string.digits, k=8)) for _ in range(500)],
+    ]:
+        path.write_text("id,payload.item,payload.quantity\n" + "".join(
+            f"{task_id},{'Total' if index == 2 else 'Tea'},{index + 1}\n"
+            for index, task_id in enumerate(ids)))
+        assert f"{len(ids)} new" in cluster.run_command(*SUBMIT, path).stdout
 
 
 def test_due_time_must_identify_one_instant(cluster: LocalCluster) -> None:

@@ -1,0 +1,20 @@
+# A report's footer in a CSV file became a task
+
+**Cause.** A row of totals was recognized by a list of words. `Everything,18`, `End of report` and `Page 1 of 1` were not on it,
+and were submitted with exit status 0. Nine earlier fixes had each extended that list or its exceptions.
+
+**Rule.** A row is refused if its id lacks the shape of the file's other ids: a label among codes, a label of another shape among labels,
+or a count or a sum. `--all-rows` ends the refusal. A first pass reads all ids, so a total above its rows is found too.
+
+| Option | Verdict |
+|---|---|
+| All ids have the same character classes | Refuses `SO-17` beside `4711`, and a quarter of random 8-character ids have no digit |
+| A row with fewer cells than the others | Misses `Everything,18` in a file of two columns, and refuses optional cells |
+| Sums alone | Misses footers without numbers, and refuses the ids 1, 2, 3 |
+| Compare only with the rows above | Misses a total in the first row, and takes shuffled line numbers for counts |
+| Label against code, with the codes' alphabet and the numbering of the whole file | Chosen |
+
+**Tests.** `tests/system/test_task_csv.py` has 42 footers and totals, and six families of valid ids. `csv_unknown_total_label_becomes_task` passes.
+
+**Cost.** A file that mixes codes with ids such as `Rush order` needs `--all-rows`. A footer with the shape of the ids cannot be told from a task:
+`Page 1` below `Order 7`, or a bare `total` below `apple`. The list of words refused the second. A file of resolutions is not checked, because a footer has no valid resolution and names no task.
