@@ -9,6 +9,7 @@
 #include <numeric>
 #include <tuple>
 
+#include "api/strict_json.h"
 #include "support/common/text.h"
 
 namespace fleetbrain {
