@@ -9,12 +9,10 @@ ledger, which may be unreachable. Each row has equal inputs and needs opposite c
 |---|---|---|
 | No journal, 40 mm | They hold a 40 mm item | They are half open |
 | An open attempt with a grip at 40 mm, measured at 40 mm | The journal is current | It is an old copy, and they are half open |
-| The same, measured at 60 of 80 mm | The item has expanded | They were opened by hand, or the disk failed before a reboot |
-| A closing by under 10% from fully open, measured fully open | They hold an item that nearly fills them | They were opened by hand |
 
-The runtime follows the journal. A holding signal tells the third pair apart. Likewise, a wrong width in the very first
+The runtime follows the journal where the width agrees with it, and [never closes fingers that are wider](../bugs/0.5.0/bug_restart_closes_wider_fingers.md). Likewise, a wrong width in the very first
 measurement, other than a declared sensor's 0, equals that of fingers that were moved by hand.
-`RestartKnownIssueTest` shows the four rows. Fuzzer seed 900005260 is the last one: its simulated fingers open at a power-off, and the
+`RestartKnownIssueTest` shows the first row. Under 0.4.0, fuzzer seed 900005260 showed a closing by under 10%: its simulated fingers open at a power-off, and the
 first command returns them by 3.4 mm, which gives a `position_jump_ratio` of 1.137.
 
 **A restart within the sensor's latency of an opening** measures a width below the journal's command, as after a closing that the journal has missed.

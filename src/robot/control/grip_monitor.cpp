@@ -352,12 +352,10 @@ bool GripMonitor::restore_grasp(const GripSnapshot::Gripper& record, bool is_att
   }
   Grip grip = recorded_grip_.value_or(
       Grip{measured_width, record.open_width, measured_width, measured_width});
-  // Wider fingers show an item that has expanded, or a release that the journal lacks. The first is
-  // assumed only if the journal is current, and kInterrupted reports the closing.
+  // Wider fingers show a release that the journal lacks, or an item that has expanded. Only a
+  // holding signal proves the second, so without one they stay where they are.
   const double widening = measured_width - grip.item_width - 2 * detector_.get_resolution();
-  const bool may_hold_item = is_attempt_open && detector_.get_holding_signal() != false;
-  if (can_width_show_release() &&
-      (may_hold_item ? is_stale && widening > min_travel_ : widening > 0)) {
+  if (can_width_show_release() && widening > 0) {
     return is_attempt_open;
   }
   if (!recorded_grip_ && has_sensor()) {

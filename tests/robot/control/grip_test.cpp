@@ -132,16 +132,15 @@ TEST_F(GripTest, RestartKeepsTheGripOfAReportedAttempt) {
   EXPECT_EQ(get_state(), PickState::kIdle);
 }
 
-TEST_F(GripTest, RestartClosesWiderFingersOnlyDuringTheAttempt) {
+TEST_F(GripTest, RestartKeepsTheGripUnlessTheFingersAreWider) {
   lift_item();
-  item_width = 0.06;
   cluster.reboot_robot();
   expect_constant_grip(1s);
   cluster.get_core().settle_attempt(PickOutcome::kUnknown);
   cluster.run_for(1s);
   cluster.reboot_robot();
   expect_constant_grip(1s);
-  item_width = 0.061;
+  item_width = kItemWidth + 0.001;
   cluster.reboot_robot();
   EXPECT_NEAR(move_gripper(kClosedWidth), item_width, kTolerance);
 }

@@ -1,4 +1,4 @@
-// Each test shows a known issue of the README, and fails once that issue is fixed.
+// Each KnownIssueTest shows a known issue of the README, and fails once that issue is fixed.
 #include <gtest/gtest-spi.h>
 
 #include <algorithm>
@@ -55,8 +55,7 @@ TEST_F(GripKnownIssueTest, WideningOfEmptyFingersSpendsThePermit) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(width, 0, 1e-4) << "refused grasp", "refused grasp");
 }
 
-// See journal/open/limit_old_or_lost_journal.md.
-class RestartKnownIssueTest : public GripKnownIssueTest {
+class RestartWidthTest : public GripKnownIssueTest {
  protected:
   // Returns the command after a restart, before which the fingers were moved to `width`.
   double restart_at_width(double width) {
@@ -69,32 +68,35 @@ class RestartKnownIssueTest : public GripKnownIssueTest {
   }
 };
 
-TEST_F(RestartKnownIssueTest, FingersThatWerePartlyOpenedByHandClose) {
+TEST_F(RestartWidthTest, FingersThatWerePartlyOpenedByHandStayOpen) {
   model.item = {.width = 0.04};
   ASSERT_NEAR(move_gripper(0.02), 0.02, 1e-4);
   model.item.reset();
   const double width = restart_at_width(0.06);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(width, 0.06, 1e-4) << "closed fingers", "closed fingers");
+  EXPECT_NEAR(width, 0.06, 1e-4);
+  EXPECT_TRUE(cluster.run_until(PickState::kInterrupted));
 }
 
-TEST_F(RestartKnownIssueTest, FingersThatWereFullyOpenedByHandRepeatAShortClosing) {
+TEST_F(RestartWidthTest, FingersThatWereFullyOpenedByHandRepeatNoShortClosing) {
   ASSERT_NEAR(move_gripper(0.076), 0.076, 1e-4);
   const double width = restart_at_width(kOpenWidth);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(width, kOpenWidth, 1e-4) << "closed fingers",
-                          "closed fingers");
+  EXPECT_NEAR(width, kOpenWidth, 1e-4);
 }
 
 // A disk that fails before a reboot leaves the same file.
-TEST_F(RestartKnownIssueTest, OldJournalClosesTheFingers) {
+TEST_F(RestartWidthTest, OldJournalDoesNotCloseTheFingers) {
   model.item = {.width = 0.04};
   ASSERT_NEAR(move_gripper(0.02), 0.02, 1e-4);
   const std::string old_journal = cluster.journal;
   ASSERT_NEAR(move_gripper(0.06), 0.06, 1e-4);
   cluster.journal = old_journal;
   const double width = restart_at_width(0.06);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(width, 0.06, 1e-4) << "closed fingers", "closed fingers");
+  EXPECT_NEAR(width, 0.06, 1e-4);
+  EXPECT_TRUE(cluster.run_until(PickState::kInterrupted));
 }
 
+// See journal/open/limit_old_or_lost_journal.md.
+using RestartKnownIssueTest = RestartWidthTest;
 TEST_F(RestartKnownIssueTest, LostJournalLosesTheGrip) {
   model.item = {.width = 0.04};
   ASSERT_NEAR(move_gripper(0.02), 0.02, 1e-4);
@@ -148,12 +150,12 @@ TEST(MotionKnownIssueTest, ReleasedJointExceedsThePlannedSpeed) {
 }
 
 // See journal/open/limit_stale_data_without_capture_time.md.
-TEST(FrameKnownIssueTest, CameraThatIsFrozenFromItsFirstFrameNeverAges) {
+TEST(FrameKnownIssueTest, TensorThatIsNoImageNeverAges) {
   FrameTracker tracker;
-  const std::vector<Tensor> tensors{{"wrist", ElementType::kUint8, {1, 1}, "a"}};
+  const std::vector<Tensor> tensors{{"force", ElementType::kUint8, {1}, "a"}};
   ASSERT_TRUE(tracker.find_oldest_frame(RobotTime{1s}, tensors));
   const RobotTime capture_time = tracker.find_oldest_frame(RobotTime{60s}, tensors)->capture_time;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(capture_time, RobotTime{60s}) << "stale frame", "stale frame");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(capture_time, RobotTime{60s}) << "stale data", "stale data");
 }
 
 }  // namespace
