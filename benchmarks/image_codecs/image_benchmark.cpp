@@ -43,6 +43,9 @@ void measure_shape(const std::vector<std::uint32_t>& shape, bool is_prepared_ear
   std::vector<Tensor> images(options.jpeg.tensor_names.size());
   std::ranges::transform(options.jpeg.tensor_names, images.begin(),
                          [&](const std::string& name) { return make_test_image(name, shape); });
+  for (Tensor& image : images) {
+    image.capture_time = RobotTime::max();
+  }
   UpcomingRequest request{.byte_budget = images.size() * images[0].data.size() / 16};
   options.capture_observation = [&](std::vector<Tensor>& tensors) {
     if (tensors.empty()) {

@@ -32,9 +32,9 @@ struct Tensor {
   std::vector<std::uint32_t> shape;
   std::string data;  // Row-major and little-endian.
   // On the robot: when the sensor took the data, from read_robot_clock(). A chunk expires one
-  // horizon after the oldest capture time of its observation. Without one, an image ages from the
-  // last change of its data, and any other tensor stays valid. RobotTime::max() keeps an image
-  // valid.
+  // horizon after the oldest capture time of its observation. Without one, an image ages from when
+  // its data first appeared, and any other tensor stays valid. RobotTime::max() keeps a constant
+  // image valid.
   std::optional<RobotTime> capture_time = std::nullopt;
   friend bool operator==(const Tensor&, const Tensor&) = default;
 };

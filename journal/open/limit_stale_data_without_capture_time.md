@@ -1,18 +1,23 @@
-# Limit: stale data without a capture time (known bug 2.9)
+# Limit: stale data without a capture time
 
-Empty frames, and frozen frames across an absence, are [fixed](../bugs/0.4.0/bug_empty_frame_with_capture_time.md). In each remaining form the runtime gets the same
-calls as from a program that follows the documents of 0.3.0 and must keep running:
+Release 0.5.0 ends two forms. Each stops the arm within one horizon, and `refusal` names the tensor.
+
+| Stale | Rule | Cost |
+|---|---|---|
+| C++: a camera that is frozen from its first frame | An image ages from when its data first appeared | A constant image needs `capture_time = RobotTime::max()`. One that changed once needed it already |
+| Python: the thread that publishes a force or a pose has died | A tensor that has been a stream ages from each call, as images do | A program that stops calling once such a value is at rest needs `None` as its capture time |
+
+In each remaining form the runtime is handed old data as if it were new, by the same calls as from a sound program:
 
 | Stale | The same calls with valid data |
 |---|---|
-| A camera that is frozen from its first frame (C++) | A goal image, or a black image for a camera that the model expects and the robot lacks |
-| A copy of an old frame (Python) | A rendered scene that does not change while the arm rests |
-| A tensor that is no image and stops changing | A prompt, a calibration, or the pose of an item at rest |
+| Python: a copy of an old frame, or the first frame again and again | A rendered scene at rest, or a goal image |
+| A tensor that is no image, and whose driver repeats its last value | A prompt, a calibration, or the pose of an item at rest |
 
-A stop is no safe answer here: the data on the right changes only once the arm moves, or never, so the arm would stop for good.
-Requiring capture times would refuse every program that omits them. With a capture time, all three forms stop the arm within one horizon.
+| Option | Verdict |
+|---|---|
+| Age every tensor from its last change | The pose of an item at rest changes only once the arm moves, so the arm would stop for good. The toy arm's `scene` is such a tensor |
+| Require a capture time or a mark on every tensor | Refuses every example, and nearly every program of 0.4.0 |
+| Age Python's images from their first appearance too | Stops the programs of the cases `frozen_camera` and `jpeg_observation_precedes_task`, which follow the documents |
 
-In C++ the opposite error remains too: a goal image that changes once, without being absent in between, looks like a camera that has frozen. It stops the arm, as
-documented, unless it has `capture_time = RobotTime::max()`. `FrameTrackerTest.ImageWithoutACaptureTimeAgesFromItsLastChange` requires that stop.
-
-`FrameKnownIssueTest.CameraThatIsFrozenFromItsFirstFrameNeverAges` shows the first form.
+With a capture time, every form stops the arm. `FrameKnownIssueTest.TensorThatIsNoImageNeverAges` shows the second.

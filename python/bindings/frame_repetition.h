@@ -14,19 +14,21 @@ class FrameRepetition {
   // `tensor` was converted from `value` at `now`.
   RobotTime add_frame(RobotTime now, pybind11::handle value, const Tensor& tensor) {
     const std::size_t data_hash = std::hash<std::string>{}(tensor.data);
-    const bool is_stream = frame_count_ >= kMinStreamFrameCount;
+    const bool was_stream = is_stream();
     if (data_hash != data_hash_) {
-      if (!is_stream) {
+      if (!was_stream) {
         frame_count_ = now - capture_time_ <= kMaxFrameInterval ? frame_count_ + 1 : 1;
       }
       capture_time_ = now;
-    } else if (is_stream && !value.is(value_)) {
+    } else if (was_stream && !value.is(value_)) {
       capture_time_ = now;
     }
     data_hash_ = data_hash;
     value_ = pybind11::reinterpret_borrow<pybind11::object>(value);
-    return is_stream ? capture_time_ : now;
+    return was_stream ? capture_time_ : now;
   }
+
+  [[nodiscard]] bool is_stream() const { return frame_count_ >= kMinStreamFrameCount; }
 
  private:
   // A stream has had this many different frames in a row, each within kMaxFrameInterval.

@@ -194,9 +194,12 @@ std::vector<Tensor> PythonRuntime::convert_observation(const py::dict& values,
     }
     if (time != capture_times_s.end()) {
       tensor.capture_time = convert_capture_time(time->second);
+    } else if (is_image(tensor)) {
+      tensor.capture_time = frames_[tensor.name].add_frame(now, value, tensor);
     } else {
-      tensor.capture_time =
-          is_image(tensor) ? frames_[tensor.name].add_frame(now, value, tensor) : RobotTime::max();
+      FrameRepetition& readings = readings_[tensor.name];
+      readings.add_frame(now, value, tensor);
+      tensor.capture_time = readings.is_stream() ? now : RobotTime::max();
     }
     if (!is_compressible(jpeg_options_, tensor)) {
       total_bytes += tensor.data.size();
@@ -206,8 +209,10 @@ std::vector<Tensor> PythonRuntime::convert_observation(const py::dict& values,
       throw py::value_error(result.error().message);
     }
   }
-  if (frames_.size() > kMaxTrackedNameCount) {
-    std::erase_if(frames_, [&](const auto& entry) { return !values.contains(entry.first); });
+  for (auto* records : {&frames_, &readings_}) {
+    if (records->size() > kMaxTrackedNameCount) {
+      std::erase_if(*records, [&](const auto& entry) { return !values.contains(entry.first); });
+    }
   }
   if (total_bytes > kMaxObservationBytes) {
     throw py::value_error("the observation has " + std::to_string(total_bytes) +

@@ -74,6 +74,7 @@ class PythonRuntime final : private Fallback {
   int waiting_thread_count_ = 0;                       // Of those that found it running.
   std::exception_ptr exit_exception_;                  // compute_command raises it after the tick.
   std::map<std::string, FrameRepetition> frames_;      // Of every tensor that has been an image.
+  std::map<std::string, FrameRepetition> readings_;    // Of the tensors that are no images.
   std::set<std::string> valid_tensor_names_;           // Of the valid observations.
   std::mutex observation_mutex_;
   std::optional<Result<std::vector<Tensor>>> new_observation_;

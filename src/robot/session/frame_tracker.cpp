@@ -48,12 +48,6 @@ Result<SensorFrame> FrameTracker::find_oldest_frame(RobotTime now,
   if (images_.size() > kMaxTrackedNameCount) {
     std::erase_if(images_, is_absent);
   }
-  for (auto& entry : images_) {
-    // A constant can return with other data, such as the goal of the next task.
-    if (entry.second.change_time == RobotTime::max() && is_absent(entry)) {
-      entry.second.data_hash.reset();
-    }
-  }
   std::erase_if(future_frames_, is_absent);
   Result<> result;
   SensorFrame oldest_frame;
@@ -69,7 +63,7 @@ Result<SensorFrame> FrameTracker::find_oldest_frame(RobotTime now,
     } else if (!tensor.capture_time && has_image) {
       const std::size_t data_hash = std::hash<std::string>{}(tensor.data);
       ImageRecord& image = images_[tensor.name];
-      if (std::exchange(image.data_hash, data_hash).value_or(data_hash) != data_hash) {
+      if (std::exchange(image.data_hash, data_hash) != data_hash) {
         image.change_time = now;
       }
       capture_time = image.change_time;

@@ -25,10 +25,10 @@ class FrameTracker {
   Result<SensorFrame> find_oldest_frame(RobotTime now, std::span<const Tensor> tensors);
 
  private:
-  // A tensor that has been an image. One that has never changed is a constant, such as a goal.
+  // A tensor that has been an image.
   struct ImageRecord {
     std::optional<std::size_t> data_hash;  // Of the newest frame without a capture time.
-    RobotTime change_time = RobotTime::max();
+    RobotTime change_time;                 // When that frame first appeared.
   };
 
   // A tensor's newest frame with a capture time in the future.

@@ -23,7 +23,8 @@ TEST(FrameTrackerTest, RecognizesImages) {
 TEST(FrameTrackerTest, ImageWithoutACaptureTimeAgesFromItsLastChange) {
   FrameTracker tracker;
   std::vector<Tensor> tensors{{"goal", kUint8, {1}, "a"}, {"wrist", kUint8, {1, 1}, "a"}};
-  EXPECT_EQ(tracker.find_oldest_frame(RobotTime{1s}, tensors)->capture_time, RobotTime::max());
+  EXPECT_EQ(tracker.find_oldest_frame(RobotTime{1s}, tensors)->capture_time, RobotTime{1s});
+  EXPECT_EQ(tracker.find_oldest_frame(RobotTime{2s}, tensors)->capture_time, RobotTime{1s});
   tensors[0].data = tensors[1].data = "b";
   EXPECT_EQ(tracker.find_oldest_frame(RobotTime{2s}, tensors)->tensor_name, "wrist");
   EXPECT_EQ(tracker.find_oldest_frame(RobotTime{3s}, tensors)->capture_time, RobotTime{2s});
@@ -56,7 +57,7 @@ TEST(FrameTrackerTest, AcceptsListsWithoutEntries) {
   EXPECT_TRUE(FrameTracker().find_oldest_frame(RobotTime{1s}, tensors));
 }
 
-TEST(FrameTrackerTest, AbsenceRenewsAConstantButNoFrozenFrame) {
+TEST(FrameTrackerTest, AbsenceRenewsNoFrozenFrame) {
   FrameTracker tracker;
   std::vector<Tensor> tensors{{"goal", kUint8, {1, 1}, "a"}, {"wrist", kUint8, {1, 1}, "a"}};
   ASSERT_TRUE(tracker.find_oldest_frame(RobotTime{1s}, tensors));
@@ -66,7 +67,7 @@ TEST(FrameTrackerTest, AbsenceRenewsAConstantButNoFrozenFrame) {
   tensors[0].data = "b";
   EXPECT_EQ(tracker.find_oldest_frame(RobotTime{4s}, tensors)->capture_time, RobotTime{2s});
   tensors[1].data = "c";
-  EXPECT_EQ(tracker.find_oldest_frame(RobotTime{5s}, tensors)->capture_time, RobotTime{5s});
+  EXPECT_EQ(tracker.find_oldest_frame(RobotTime{5s}, tensors)->capture_time, RobotTime{4s});
 }
 
 TEST(FrameTrackerTest, RefusesACaptureTimeOfAnotherClock) {

@@ -91,6 +91,17 @@ def test_camera_that_returns_its_last_frame_again_stops_the_arm(cluster: LocalCl
         run_until(arm, lambda _: 'stale observation: tensor "wrist"' in publish_frames())
 
 
+def test_sensor_that_stops_publishing_stops_the_arm(cluster: LocalCluster) -> None:
+    with start_runtime(cluster) as runtime:
+        arm = FrozenSensorArm(runtime)
+        run_until_cloud_control(arm)
+        for force in range(10):
+            # The refusal names the first of the oldest tensors, and the constant must not age.
+            runtime.set_observation({"goal": np.zeros(3), "force": np.full(6, force)})
+        run_until(arm, lambda output: output.source == CommandSource.FALLBACK
+                  and 'stale observation: tensor "force"' in runtime.get_status().refusal)
+
+
 def list_descriptors() -> set[str]:
     return {path.name for path in Path("/proc/self/fd").iterdir() if path.is_symlink()}
 
