@@ -11,6 +11,10 @@ namespace fleetbrain {
 // scene, and an image that has never been a stream is a constant, such as a goal.
 class FrameRepetition {
  public:
+  // A stream has had this many different frames in a row, each within kMaxFrameInterval.
+  explicit FrameRepetition(int min_stream_frame_count = 3)
+      : min_stream_frame_count_(min_stream_frame_count) {}
+
   // `tensor` was converted from `value` at `now`.
   RobotTime add_frame(RobotTime now, pybind11::handle value, const Tensor& tensor) {
     const std::size_t data_hash = std::hash<std::string>{}(tensor.data);
@@ -28,13 +32,12 @@ class FrameRepetition {
     return was_stream ? capture_time_ : now;
   }
 
-  [[nodiscard]] bool is_stream() const { return frame_count_ >= kMinStreamFrameCount; }
+  [[nodiscard]] bool is_stream() const { return frame_count_ >= min_stream_frame_count_; }
 
  private:
-  // A stream has had this many different frames in a row, each within kMaxFrameInterval.
-  static constexpr int kMinStreamFrameCount = 3;
   static constexpr Duration kMaxFrameInterval = 500ms;
 
+  int min_stream_frame_count_;
   pybind11::object value_;  // A reference, so that no new object gets its address.
   std::size_t data_hash_ = 0;
   RobotTime capture_time_;

@@ -197,7 +197,10 @@ std::vector<Tensor> PythonRuntime::convert_observation(const py::dict& values,
     } else if (is_image(tensor)) {
       tensor.capture_time = frames_[tensor.name].add_frame(now, value, tensor);
     } else {
-      FrameRepetition& readings = readings_[tensor.name];
+      // More than for an image, because a goal can change a few times in a row.
+      constexpr int kMinStreamReadingCount = 10;
+      FrameRepetition& readings =
+          readings_.try_emplace(tensor.name, kMinStreamReadingCount).first->second;
       readings.add_frame(now, value, tensor);
       tensor.capture_time = readings.is_stream() ? now : RobotTime::max();
     }

@@ -215,7 +215,7 @@ class RobotRuntime:
         """Copies the sensor data that requests carry from now on: at most 32 MiB of images that
         JpegOptions names, and 1 MiB of other tensors.
 
-        Images age from this call, as do other tensors once they have changed twice in quick
+        Images age from this call, as do other tensors once they have had ten values in quick
         succession. The rest stay valid. `capture_times_s` overrides that
         by name: with a time of read_clock(), or with None for a tensor that stays valid.
 

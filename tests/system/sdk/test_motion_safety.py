@@ -95,7 +95,7 @@ def test_sensor_that_stops_publishing_stops_the_arm(cluster: LocalCluster) -> No
     with start_runtime(cluster) as runtime:
         arm = FrozenSensorArm(runtime)
         run_until_cloud_control(arm)
-        for force in range(10):
+        for force in range(30):
             # The refusal names the first of the oldest tensors, and the constant must not age.
             runtime.set_observation({"goal": np.zeros(3), "force": np.full(6, force)})
         run_until(arm, lambda output: output.source == CommandSource.FALLBACK

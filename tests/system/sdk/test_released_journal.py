@@ -13,7 +13,7 @@ from local_cluster import SOURCE_DIRECTORY, LocalCluster
 # The fingers of files_2 stalled on their item. The others followed their command to 30 mm, so at
 # 45 mm something has opened them since.
 @pytest.mark.parametrize(("fixture", "measured_width", "expected_command"), [
-    ("files_2", 0.045, 0.030001), ("files_3", 0.031, 0.029846), ("files_4", 0.031, 0.03),
+    ("files_2", 0.045, 0.030001), ("files_3", 0.031, 0.029846), ("files_4", 0.031, 0.030033),
     ("files_3", 0.045, 0.045), ("files_4", 0.045, 0.045)])
 def test_upgraded_sdk_keeps_the_attempt_and_the_grip(
         cluster: LocalCluster, fixture: str, measured_width: float,
