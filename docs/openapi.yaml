@@ -1287,6 +1287,8 @@ components:
         draining: {type: boolean}
         stopping: {type: boolean, description: The brain has received SIGTERM.}
         detail: {type: string}
+        workers: {$ref: "#/components/schemas/Count"}
+        usable_workers: {type: integer, description: 'Those that are not warming up, hung or corrupt.'}
         robots: {$ref: "#/components/schemas/Count"}
         shed_robots: {$ref: "#/components/schemas/Count"}
         active_robots: {$ref: "#/components/schemas/Count"}

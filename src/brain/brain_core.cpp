@@ -105,7 +105,8 @@ void BrainCore::handle_datagram(BrainTime now, BrainTime arrival_time, const End
                                 std::string_view packet) {
   Implementation& core = *implementation_;
   core.detect_pause(now);
-  if (core.is_stale(now, arrival_time)) {
+  if (core.is_stale(now, arrival_time) ||
+      (core.packet_limit.is_at_limit() && core.channels.is_probable_copy(now, packet))) {
     return;
   }
   proto::UplinkMessage& message = core.message;

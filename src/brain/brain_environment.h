@@ -22,6 +22,8 @@ struct DriverLimits {
   // The retry_after of a shed robot, which bounds the time from its readmission to its next
   // request. PacketLimit raises it.
   Duration shed_retry_time = 400ms;
+  // Small packets take most of capacity_hz, so a copy displaces a chunk. PacketLimit sets it.
+  bool is_at_packet_limit = false;
   std::size_t max_batch_size = SIZE_MAX;  // What a worker's memory for images allows. Above 0.
 
   [[nodiscard]] double get_request_capacity_hz() const {

@@ -35,6 +35,9 @@ struct BrainCounters {
 struct BrainStatus {
   bool can_serve = false;
   bool is_draining = false;
+  std::size_t worker_count = 0;
+  std::size_t usable_worker_count = 0;
+  std::size_t starting_worker_count = 0;  // Their first warm-up has not ended.
   std::size_t robot_count = 0;
   // These three sum to robot_count. A robot that states no activity is active unless it is held.
   std::size_t active_robot_count = 0;
@@ -58,10 +61,9 @@ struct BrainStatus {
   // See ChunkRateMeter.
   double measured_rate_hz = 0;
   double measured_idle_rate_hz = 0;
-  double max_rate_hz = 0;  // See LoadReport.
-  // 0 and empty, unless the policy is too slow for the horizon.
-  Duration required_horizon{};
-  std::string slow_policy_description;
+  double max_rate_hz = 0;                // See LoadReport.
+  Duration required_horizon{};           // 0 unless the policy is too slow for the horizon.
+  std::string policy_fault_description;  // Of that, or of a corrupt worker; otherwise empty.
   Duration hold_time_p99{};
   // See DecodingMeter.
   Duration decoding_time{};

@@ -20,11 +20,26 @@ bool has_valid_shape(const Trajectory& chunk, std::size_t joint_count) {
          (chunk.velocities.empty() || chunk.velocities.size() == chunk.positions.size());
 }
 
+Result<> fit_chunk(PlanChain::Joints joints, const JointState& start, Trajectory& chunk) {
+  return has_valid_shape(chunk, joints.size())
+             ? fit_trajectory(joints, start, {}, chunk)
+             : Error{"chunk refused: its joint_count, step or waypoint count is invalid"};
+}
+
 std::int64_t count_segments(Duration duration, Duration step) {
   return std::clamp<std::int64_t>((duration + step / 2) / step, 1, kMaxWaypointCount - 1);
 }
 
 }  // namespace
+
+std::string find_chunk_error(std::span<const JointSpecification> joints,
+                             const Trajectory& committed_motion, Trajectory chunk) {
+  JointSample start(joints.size());
+  std::ranges::copy(std::span(committed_motion.positions).last(joints.size()),
+                    start.positions.begin());
+  const Result<> result = fit_chunk(joints, start.get_state(), chunk);
+  return result ? "" : result.error().message;
+}
 
 // A sequence between two links is of a chunk that was in flight when the chain restarted. The robot
 // runs it only because it agrees with the plan, so it does not restart the chain again.
@@ -118,9 +133,9 @@ std::optional<ChunkStamp> PlanChain::stamp_chunk(BrainTime now, Joints joints,
   state.positions.resize(joints.size());
   state.velocities.resize(joints.size());
   plan_.sample_state(splice_time_, state.get_target());
-  if (!has_valid_shape(fitted, joints.size()) ||
-      !fit_trajectory(joints, state.get_state(), {}, fitted)) {
+  if (const Result<> result = fit_chunk(joints, state.get_state(), fitted); !result) {
     sent_sequence_ = request.sequence;
+    stamp.error = result.error().message;
     return stamp;  // The robot refuses the chunk, and reports why.
   }
   estimate_missing_velocities(fitted);

@@ -15,7 +15,12 @@ struct ChunkStamp {
   Duration trimmed_time{};  // The trajectory's offset at the start.
   Duration expiry_delay{};
   bool is_hold = false;
+  std::string error;  // Why the robot will refuse the chunk; empty for a valid one.
 };
+
+// Why a robot would refuse `chunk` after `committed_motion`; empty if it is valid.
+std::string find_chunk_error(std::span<const JointSpecification> joints,
+                             const Trajectory& committed_motion, Trajectory chunk);
 
 struct SentChunk {
   RequestContext request;

@@ -161,6 +161,45 @@ Result<> check_sites(ApiClient& client, const ClusterConfig& cluster, const Json
   return {};
 }
 
+// A complete pool is as large as its operator has made it, so only missing workers can fail this.
+Result<> check_capacity(const ClusterConfig& cluster, const Json& brains, BrainId brain_id) {
+  double demand_hz = 0;
+  double worker_capacity_hz = 0;  // For the brains that have not measured theirs.
+  double capacity_hz = 0;
+  std::uint32_t unmeasured_count = 0;
+  std::vector<std::uint32_t> incomplete_ids;
+  for (const Json& brain : brains) {
+    const BrainId id{brain.at("id").get<std::uint32_t>()};
+    const std::uint32_t worker_count = brain.value("workers", cluster.find_brain(id)->worker_count);
+    // A brain of release 0.4.0 does not count its workers.
+    const std::uint32_t usable_count =
+        brain.value("draining", true)
+            ? 0
+            : brain.value("usable_workers", brain.at("ready") ? worker_count : 0);
+    const double measured_hz = usable_count > 0 ? brain.at("capacity_hz").get<double>() : 0;
+    demand_hz += brain.value("demand_hz", 0.0);
+    worker_capacity_hz = std::max(worker_capacity_hz, measured_hz / std::max(usable_count, 1U));
+    if (id == brain_id && usable_count == 0) {
+      return {};
+    }
+    if (id != brain_id) {
+      capacity_hz += measured_hz;
+      unmeasured_count += measured_hz > 0 ? 0 : usable_count;
+      if (usable_count < worker_count) {
+        incomplete_ids.push_back(id.value);
+      }
+    }
+  }
+  capacity_hz += unmeasured_count * worker_capacity_hz;
+  if (incomplete_ids.empty() || demand_hz <= capacity_hz) {
+    return {};
+  }
+  return Error{fmt::format(
+      "stopping brain {} would leave capacity_hz={:.0f} for demand_hz={:.0f}, while brain {} lacks "
+      "workers; wait for those, or pass --accept-outage",
+      brain_id.value, capacity_hz, demand_hz, fmt::join(incomplete_ids, ", "))};
+}
+
 }  // namespace
 
 Result<> run_restart_check(const GlobalOptions& options, const RestartCheckArguments& arguments) {
@@ -173,7 +212,10 @@ Result<> run_restart_check(const GlobalOptions& options, const RestartCheckArgum
   for (Progress progress;; std::this_thread::sleep_for(kRestartCheckInterval)) {
     const Result<Json> brains = query_brains(options, *config);
     RETURN_IF_ERROR(brains);
-    const Result<> result = check_sites(*client, config->cluster, *brains, arguments);
+    Result<> result = check_sites(*client, config->cluster, *brains, arguments);
+    if (result && !arguments.accepts_outage) {
+      result = check_capacity(config->cluster, *brains, arguments.brain_id);
+    }
     if (result) {
       break;
     }

@@ -15,8 +15,11 @@ std::string_view get_unready_reason(const ServerStatus& status) {
     return "the brain is draining";
   }
   if (!status.brain.can_serve) {
-    const std::string_view description = status.brain.slow_policy_description;
+    const std::string_view description = status.brain.policy_fault_description;
     return description.empty() ? "no policy worker is ready" : description;
+  }
+  if (status.brain.starting_worker_count > 0) {
+    return "a policy worker is still warming up";
   }
   return status.ledger.is_ready ? ""
                                 : "a ledger replica has not caught up, has no leader or is "
@@ -72,7 +75,9 @@ HttpResponse render_server_status(const ServerStatus& status, const ClusterConfi
       {"ready", reason.empty()},
       {"draining", status.brain.is_draining},
       {"stopping", status.is_stopping},
-      {"detail", reason.empty() ? brain.slow_policy_description : std::string(reason)},
+      {"detail", reason.empty() ? brain.policy_fault_description : std::string(reason)},
+      {"workers", brain.worker_count},
+      {"usable_workers", brain.usable_worker_count},
       {"robots", brain.robot_count},
       {"active_robots", brain.active_robot_count},
       {"idle_robots", brain.idle_robot_count},

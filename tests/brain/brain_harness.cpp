@@ -256,6 +256,10 @@ void BrainHarness::start_batch(std::size_t worker_index, std::vector<PolicyInput
     const std::optional<InputEffect> effect =
         is_harmless ? std::nullopt : robots.at(newest_input.robot_id.value).effect;
     effect_count += effect ? 1 : 0;
+    if (corrupt_worker_indices.contains(worker_index) ||
+        (newest_input.task && robots.at(newest_input.robot_id.value).gets_invalid_chunks)) {
+      (*worker.chunks)[index] = make_trajectory(1e4F);
+    }
     if (effect == InputEffect::kCrash || effect == InputEffect::kHang) {
       worker.chunks = Error{"signal 11"};
       worker.batch_end_time += effect == InputEffect::kHang ? kSimulatedBatchTimeout : 0s;

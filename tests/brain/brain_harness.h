@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "brain/brain_core.h"
@@ -26,7 +27,8 @@ class BrainHarness : public BrainEnvironment {
     std::string task_id = "task";
     bool omits_observation = false;
     proto::Activity activity = proto::ACTIVITY_ACTIVE;
-    std::uint32_t tensor_size = 0;  // Unless 0, requests have a tensor of this shape.
+    std::uint32_t tensor_size = 0;     // Unless 0, requests have a tensor of this shape.
+    bool gets_invalid_chunks = false;  // Only for a task, and so not in a replay without one.
     Duration min_period{};
     Duration period = 100ms;
     std::uint64_t accepted_sequence = 0;
@@ -78,6 +80,7 @@ class BrainHarness : public BrainEnvironment {
   Duration raise_time = 100us;     // Of a batch of one input that raises.
   bool skips_idle_inputs = false;  // Only a task other than "good" has its robot's effect.
   bool crashes_next_batch = false;
+  std::set<std::size_t> corrupt_worker_indices;  // Their waypoints are far outside the limits.
   std::deque<Robot> robots;
   std::vector<std::size_t> batch_sizes;
   std::vector<std::uint32_t> computed_robot_ids;

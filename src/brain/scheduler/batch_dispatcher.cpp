@@ -61,18 +61,14 @@ void BatchDispatcher::handle_batch_completion(BrainTime now, std::size_t worker_
              std::ranges::count(has_valid_chunk_, true) == 0) {
     outcome = BatchOutcome::kUnrepresentative;
   }
-  const WorkerBatch batch =
+  const FinishedBatch batch =
       state_.workers.finish_batch(now - delivery_delay, worker_index, outcome);
   defers_suspects_ |=
-      batch.is_trial && (std::ranges::any_of(faults, &InputFault::has_raised) ||
-                         state_.isolation.awaits_clearance(batch.request_contexts[0].robot_key));
+      batch.is_trial() && (std::ranges::any_of(faults, &InputFault::has_raised) ||
+                           state_.isolation.awaits_clearance(batch.request_contexts[0].robot_key));
   state_.isolation.handle_finished_batch(now, batch, chunks ? Result<>() : chunks.error(), faults);
-  calibration_.handle_finished_batch(now, batch, has_valid_chunk_);
-  if (batch.has_task) {
-    task_calibration_.handle_finished_batch(now, batch, has_valid_chunk_);
-  }
   if (batch.size == 0) {
-    state_.example_time = chunks && !batch.was_paused ? batch.duration : 0ns;
+    state_.example_time = chunks && batch.pause_time == 0ns ? batch.duration : 0ns;
   }
   last_batch_time_ = now;
   std::vector<RequestContext> stale_requests;
@@ -91,6 +87,7 @@ void BatchDispatcher::handle_batch_completion(BrainTime now, std::size_t worker_
       state_.queue.take_request(key).input = {};
     }
   }
+  check_outputs(now, batch, chunks);
   if (batch.has_changed_speed) {
     state_.update_plan(now);
   }
@@ -107,6 +104,38 @@ void BatchDispatcher::handle_batch_completion(BrainTime now, std::size_t worker_
   if (state_.workers.get_cost_model().is_overestimating() &&
       (state_.admission.get_load() > 1 || !state_.can_serve(now))) {
     start_calibration(now);
+  }
+}
+
+void BatchDispatcher::check_outputs(BrainTime now, const FinishedBatch& batch,
+                                    const Result<std::vector<Trajectory>>& chunks) {
+  const std::size_t worker_index = batch.worker_index;
+  if (batch.kind == BatchKind::kCalibration && batch.size > 0 && has_valid_chunk_.front()) {
+    state_.outputs.record_calibration(
+        now, worker_index,
+        find_chunk_error(state_.policy.joints, replayed_motions_.at(worker_index),
+                         chunks->front()));
+  }
+  std::vector<bool> is_usable = has_valid_chunk_;
+  for (std::size_t index = 0; index < stamps_.size(); ++index) {
+    if (stamps_[index]) {
+      state_.outputs.record_chunk(worker_index, batch.request_contexts[index],
+                                  stamps_[index]->error);
+      is_usable[index] = stamps_[index]->error.empty();
+    }
+  }
+  calibration_.handle_finished_batch(now, batch, is_usable);
+  if (batch.has_task) {
+    task_calibration_.handle_finished_batch(now, batch, is_usable);
+  }
+  if (batch.kind == BatchKind::kCalibration || batch.has_failed() ||
+      !state_.outputs.is_in_doubt(worker_index)) {
+    return;
+  }
+  if (calibration_.get_input() != nullptr) {
+    start_calibration_batch(now, worker_index);
+  } else {
+    state_.outputs.mark_corrupt(now, worker_index);
   }
 }
 
@@ -276,6 +305,10 @@ void BatchDispatcher::start_batch(BrainTime now, std::size_t worker_index, bool 
 }
 
 void BatchDispatcher::calibrate_if_idle(BrainTime now) {
+  if (state_.outputs.retry_workers(now)) {
+    calibration_.drop_input();
+    task_calibration_.drop_input();
+  }
   const bool is_holding =
       state_.policy.idle_mode == IdleMode::kHold &&
       state_.workers.count_usable_workers(now) == state_.workers.get_worker_count();
@@ -283,6 +316,11 @@ void BatchDispatcher::calibrate_if_idle(BrainTime now) {
       std::clamp(is_holding ? kHeldCalibrationCallCount * state_.estimate_call_time(0) : 0ns,
                  kCalibrationInterval, kMaxCalibrationInterval);
   if (state_.queue.get_entries().empty() && now - last_batch_time_ > interval) {
+    start_calibration(now);
+  } else if (const auto index = state_.workers.find_longest_idle_worker();
+             index && state_.workers.get_state(*index) == WorkerState::kCorrupt &&
+             now >= next_output_check_time_) {
+    next_output_check_time_ = now + kMaxCalibrationInterval;
     start_calibration(now);
   }
 }
@@ -301,12 +339,15 @@ void BatchDispatcher::start_calibration(BrainTime now) {
 
 void BatchDispatcher::start_calibration_batch(BrainTime now, std::size_t worker_index,
                                               bool has_task) {
+  has_task |=
+      state_.outputs.needs_task_input(worker_index) && task_calibration_.get_input() != nullptr;
   std::vector<PolicyInput> inputs;
   // The calibration input may be what is slow, so every second attempt uses the policy's example.
   should_use_example_ = state_.workers.is_policy_too_slow() && !should_use_example_;
   if (const PolicyInput* input = (has_task ? task_calibration_ : calibration_).get_input();
       input != nullptr && !should_use_example_) {
     inputs.push_back(*input);
+    replayed_motions_[worker_index] = input->committed_motion;
   }
   last_batch_time_ = now;
   state_.workers.start_batch(now, worker_index, inputs.size(), {}, /*is_trial=*/false, has_task);

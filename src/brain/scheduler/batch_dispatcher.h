@@ -30,6 +30,9 @@ class BatchDispatcher {
   void reply_to_batch(BrainTime now, const WorkerBatch& batch,
                       const Result<std::vector<Trajectory>>& chunks,
                       std::span<const InputFault> faults);
+  // Call it after the chunks are stamped. It can start a calibration on the batch's worker.
+  void check_outputs(BrainTime now, const FinishedBatch& batch,
+                     const Result<std::vector<Trajectory>>& chunks);
   void start_calibration(BrainTime now);
   // Without a calibration input, the batch is empty.
   void start_calibration_batch(BrainTime now, std::size_t worker_index, bool has_task = false);
@@ -41,6 +44,8 @@ class BatchDispatcher {
   BrainTime last_batch_time_;
   CalibrationInput calibration_{/*requires_task=*/false};
   CalibrationInput task_calibration_{/*requires_task=*/true};
+  std::map<std::size_t, Trajectory> replayed_motions_;  // Of each worker's newest calibration.
+  BrainTime next_output_check_time_;  // Of a corrupt worker, while the others are busy.
   // After a suspect's trial the others go first, so that a run of trials cannot starve them.
   bool defers_suspects_ = false;
   bool should_use_example_ = false;

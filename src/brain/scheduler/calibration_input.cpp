@@ -21,18 +21,20 @@ void CalibrationInput::handle_batch_start(BrainTime now, std::size_t worker_inde
   }
 }
 
-void CalibrationInput::handle_finished_batch(BrainTime now, const WorkerBatch& batch,
+void CalibrationInput::handle_finished_batch(BrainTime now, const FinishedBatch& batch,
                                              const std::vector<bool>& has_chunk) {
   if (batch.request_contexts.empty()) {
     // An empty batch runs the policy's example. If only input_ is too slow, it is not
     // representative.
-    const bool is_input_slow = std::exchange(was_too_slow_, batch.size > 0 && batch.is_too_slow) &&
-                               batch.size == 0 && !batch.is_too_slow;
+    const bool is_input_slow =
+        std::exchange(was_too_slow_, batch.size > 0 && batch.is_too_slow()) && batch.size == 0 &&
+        !batch.is_too_slow();
     if ((batch.size > 0 && !has_chunk.front()) || is_input_slow) {
       input_.reset();
     }
   } else if (candidate_ && candidate_worker_index_ == batch.worker_index) {
-    if (has_chunk[candidate_input_index_] && !batch.is_too_slow && (!input_ || !batch.is_overdue)) {
+    if (has_chunk[candidate_input_index_] && batch.verdict == BatchVerdict::kTimely &&
+        (!input_ || !batch.is_overdue())) {
       input_.swap(candidate_);
       adoption_time_ = now;
     }

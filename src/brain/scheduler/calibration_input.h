@@ -17,12 +17,13 @@ class CalibrationInput {
 
   // nullptr if there is none.
   [[nodiscard]] const PolicyInput* get_input() const { return input_ ? &*input_ : nullptr; }
+  void drop_input() { input_.reset(); }
 
   // Copies one of `inputs`, of a batch of robots, if the current input is due for replacement.
   void handle_batch_start(BrainTime now, std::size_t worker_index,
                           std::span<const PolicyInput> inputs);
   // `has_chunk` has an element for each input of the batch.
-  void handle_finished_batch(BrainTime now, const WorkerBatch& batch,
+  void handle_finished_batch(BrainTime now, const FinishedBatch& batch,
                              const std::vector<bool>& has_chunk);
 
  private:

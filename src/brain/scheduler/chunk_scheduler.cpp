@@ -4,6 +4,9 @@ namespace fleetbrain {
 namespace {
 
 constexpr Duration kMaxPlanInterval = 100ms;
+// A plan takes about 0.5 us for each robot, and must not take the CPU time of their chunks.
+constexpr Duration kPlanIntervalPerRobot = 25us;
+constexpr Duration kMaxLargePlanInterval = 250ms;
 
 }  // namespace
 
@@ -43,11 +46,11 @@ void ChunkScheduler::exclude_pause(Duration duration) {
 void ChunkScheduler::handle_worker_ready(BrainTime now, std::size_t worker_index,
                                          Duration warm_up_time) {
   state_.workers.mark_ready(now, worker_index, warm_up_time);
-  state_.isolation.handle_worker_ready(now, worker_index);
+  state_.isolation.extend_quarantines(now, state_.workers);
 }
 
 void ChunkScheduler::handle_worker_failure(BrainTime now, std::size_t worker_index) {
-  state_.workers.mark_failed(worker_index);
+  state_.workers.set_state(worker_index, WorkerState::kDown);
   state_.isolation.handle_worker_failure(now, worker_index);
 }
 
@@ -69,8 +72,11 @@ void ChunkScheduler::update_plan(BrainTime now) {
   state_.update_plan(now);
   rate_meter_.record_sample(now, state_.admission.get_robots());
   next_plan_time_ =
-      now + std::min(from_seconds(1 / state_.admission.get_rates().active_hz), kMaxPlanInterval);
-  state_.isolation.extend_quarantines(now);
+      now +
+      std::max(std::min(from_seconds(1 / state_.admission.get_rates().active_hz), kMaxPlanInterval),
+               std::min<Duration>(kPlanIntervalPerRobot * std::ssize(state_.admission.get_robots()),
+                                  kMaxLargePlanInterval));
+  state_.isolation.extend_quarantines(now, state_.workers);
   decoding_.refuse_expired_requests(now);
   dispatcher_.refuse_expired_requests(now);
   dispatcher_.calibrate_if_idle(now);
@@ -87,6 +93,9 @@ BrainStatus ChunkScheduler::get_status(BrainTime now) const {
   BrainStatus status{
       .can_serve = state_.can_serve(now),
       .is_draining = state_.is_draining,
+      .worker_count = state_.workers.get_worker_count(),
+      .usable_worker_count = state_.workers.count_usable_workers(now),
+      .starting_worker_count = state_.workers.count_workers(WorkerState::kStarting),
       .robot_count = robot_count,
       .quarantined_robot_count = state_.isolation.count_quarantines(now),
       .capacity_hz = state_.workers.compute_nominal_capacity_hz(now),
@@ -105,7 +114,7 @@ BrainStatus ChunkScheduler::get_status(BrainTime now) const {
       .measured_idle_rate_hz = rate_meter_.compute_rate_hz(/*is_working=*/false),
       .max_rate_hz = max_hz < nominal_hz ? max_hz : 0,
       .required_horizon = state_.compute_required_horizon(),
-      .slow_policy_description = state_.describe_slow_policy(),
+      .policy_fault_description = state_.describe_policy_fault(),
       .hold_time_p99 = robot_count > 0 ? replies_.compute_hold_time_p99() : Duration{},
       .decoding_time = decoding_.get_meter().get_mean_time(),
       .decoding_capacity_hz = decoding_.get_meter().compute_capacity_hz(),

@@ -1,5 +1,6 @@
 #include "brain/scheduler/rate_plan.h"
 
+#include <array>
 #include <cmath>
 
 #include "protocol/recovery_limit.h"
@@ -60,10 +61,28 @@ RequestRates plan_rates(const std::vector<RobotService*>& robots,
       static_cast<double>(std::ranges::count_if(robots, [](const RobotService* robot) {
         return robot->demand.is_active && !robot->demand.is_held;
       }));
+  // The search visits each run of robots with equal demands once, and usually there are few.
+  std::array<std::vector<std::pair<const RobotService*, int>>, 2> runs;  // Idle and active ones.
+  for (const RobotService* robot : robots) {
+    auto& list = runs[robot->demand.is_active ? 1 : 0];
+    if (robot->demand.is_held) {
+      continue;
+    }
+    if (list.empty() || list.back().first->covering_hz != robot->covering_hz ||
+        list.back().first->demand.max_rate_hz != robot->demand.max_rate_hz) {
+      list.emplace_back(robot, 0);
+    }
+    ++list.back().second;
+  }
   const auto fits = [&](const RequestRates& rates, double extra_hz) {
+    double demand_hz = extra_hz;
+    for (const auto& list : runs) {
+      for (const auto& [robot, count] : list) {
+        demand_hz += count * rates.get_demand_hz(*robot);
+      }
+    }
     const double highest_hz = active_count > 0 ? rates.active_hz : rates.idle_hz;
-    return compute_demand_hz(robots, rates) + extra_hz <=
-           kTargetUtilization * compute_capacity_hz(highest_hz);
+    return demand_hz <= kTargetUtilization * compute_capacity_hz(highest_hz);
   };
   // Active robots exceed the rate that keeps a robot safely covered only once idle ones have it.
   const auto get_min_idle_hz = [&](double active_hz) {

@@ -8,6 +8,8 @@ namespace fleetbrain {
 namespace {
 
 constexpr Duration kShortReplyLifetime = 100ms;
+// Of the packet limit, for the probes of shed robots that look for another brain.
+constexpr double kOfferFraction = 0.01;
 
 std::uint32_t to_microseconds(Duration duration) {
   return static_cast<std::uint32_t>(duration / 1us);
@@ -23,7 +25,7 @@ bool ReplySender::refuse_if_quarantined(BrainTime now, const RequestContext& req
   std::optional<FaultIsolation::Refusal> refusal =
       state_.isolation.find_refusal(now, request_context);
   if (const WorkerBatch* trial = state_.find_timed_trial(request_context.robot_key);
-      !refusal && trial != nullptr && trial->is_overdue) {
+      !refusal && trial != nullptr && trial->is_overdue()) {
     refusal = {.cause = "the policy is still computing an earlier input of this robot"};
   }
   if (refusal) {
@@ -37,7 +39,7 @@ bool ReplySender::refuse_if_quarantined(BrainTime now, const RequestContext& req
 IsolationState ReplySender::get_handover_state(BrainTime now, RobotKey robot_key) const {
   IsolationState state = state_.isolation.get_state(now, robot_key);
   const WorkerBatch* batch = state_.workers.find_batch(robot_key);
-  if (batch != nullptr && batch->is_overdue && batch->is_timed_trial()) {
+  if (batch != nullptr && batch->is_overdue() && batch->kind == BatchKind::kTimedTrial) {
     // The next owner must wait for the result, which the leader relays.
     state.remaining_time = FaultIsolation::kFirstBackoffFactor * (now - batch->start_time);
     // The doubled duration tells this quarantine from the previous one, which has ended.
@@ -77,7 +79,7 @@ void ReplySender::reply_to_probe(BrainTime now, BrainTime arrival_time, const En
   reply.set_sent_sequence(robot.plan.get_sent_sequence().value);
   if (const WorkerBatch* batch = state_.workers.find_batch(key);
       state_.queue.contains_robot(key) ||
-      (batch != nullptr && (!batch->is_overdue || reply.is_stalled()))) {
+      (batch != nullptr && (!batch->is_overdue() || reply.is_stalled()))) {
     reply.set_pending_sequence(robot.last_sequence.value);
   } else if (const SentChunk* chunk =
                  robot.plan.find_sent_chunk(now, PlanSequence{probe.awaited_sequence()})) {
@@ -103,10 +105,22 @@ void ReplySender::send_invitations(BrainTime now) {
     message.mutable_invitation()->set_request_counter(
         static_cast<std::uint32_t>(robot.last_sequence.value));
     const RobotTiming& timing = robot.service.timing;
-    for (std::uint32_t index = 0; index <= timing.extra_reply_count; ++index) {
+    for (std::uint32_t index = 0; index <= limit_copy_count(timing.extra_reply_count); ++index) {
       state_.channels.send_message(now, key, timing.source, message, kShortReplyLifetime);
     }
   }
+}
+
+// Each offer makes the robot probe its standby, which in a pool at its packet limit is as full.
+bool ReplySender::may_offer_move(BrainTime now) {
+  const DriverLimits& limits = state_.workers.get_driver_limits();
+  if (limits.is_at_packet_limit && now < next_offer_time_) {
+    return false;
+  }
+  next_offer_time_ =
+      std::max(next_offer_time_, now - kShortReplyLifetime) +
+      (limits.is_at_packet_limit ? from_seconds(1 / (kOfferFraction * limits.capacity_hz)) : 0ns);
+  return true;
 }
 
 void ReplySender::fill_schedule(BrainTime now, const RequestContext& request_context,
@@ -117,6 +131,7 @@ void ReplySender::fill_schedule(BrainTime now, const RequestContext& request_con
   schedule.set_reassembly_time_us(
       to_microseconds(request_context.get_last_packet_time() - request_context.first_packet_time));
   schedule.set_reply_delay_us(to_microseconds(now - request_context.origin_time));
+  schedule.set_is_at_packet_limit(state_.workers.get_driver_limits().is_at_packet_limit);
   schedule.set_hold_time_ns((now - request_context.get_last_packet_time()).count());
   schedule.set_trial_count(
       state_.isolation.get_state(now, request_context.robot_key).encode_bits());
@@ -129,7 +144,7 @@ void ReplySender::fill_schedule(BrainTime now, const RequestContext& request_con
   state_.planner.fill_schedule(request_context, service, schedule);
   if (!state_.can_serve(now)) {
     schedule.set_handover(proto::RequestSchedule::HANDOVER_REQUIRED);
-  } else if (service.state == ServiceState::kShed) {
+  } else if (service.state == ServiceState::kShed && may_offer_move(now)) {
     schedule.set_handover(proto::RequestSchedule::HANDOVER_IF_CAPACITY);
   }
 }
@@ -187,7 +202,8 @@ void ReplySender::transmit_chunk(BrainTime now, const RequestContext& request_co
   chunk.set_brain_id(state_.brain_id.value);
   encode_trajectory(trajectory, *chunk.mutable_trajectory());
   fill_schedule(now, request_context, *chunk.mutable_schedule());
-  for (std::uint32_t index = 0; index <= request_context.extra_reply_count; ++index) {
+  for (std::uint32_t index = 0; index <= limit_copy_count(request_context.extra_reply_count);
+       ++index) {
     state_.channels.send_message(now, request_context.robot_key, request_context.source,
                                  chunk_message_,
                                  request_context.origin_time + stamp.start_delay - now);

@@ -30,12 +30,17 @@ class ReplySender {
 
  private:
   [[nodiscard]] IsolationState get_handover_state(BrainTime now, RobotKey robot_key) const;
+  [[nodiscard]] std::uint32_t limit_copy_count(std::uint32_t extra_count) const {
+    return state_.workers.get_driver_limits().is_at_packet_limit ? 0 : extra_count;
+  }
+  bool may_offer_move(BrainTime now);
   void transmit_chunk(BrainTime now, const RequestContext& request_context,
                       const Trajectory& trajectory, const ChunkStamp& stamp);
   void fill_schedule(BrainTime now, const RequestContext& request_context,
                      proto::RequestSchedule& schedule);
 
   SchedulerState& state_;
+  BrainTime next_offer_time_;
   std::vector<std::string> joint_descriptions_;
   proto::DownlinkMessage chunk_message_;    // Reused, so that its arrays are allocated once.
   std::array<Duration, 256> hold_times_{};  // Of the newest chunks, by chunk_count.

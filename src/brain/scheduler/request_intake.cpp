@@ -210,10 +210,10 @@ void RequestIntake::admit_request(BrainTime now, const RequestContext& request_c
   // Without a usable worker, a held chunk requires a handover, and the ledger assigns no task.
   if (!demand.is_held && !has_worker) {
     replies_.send_go_local(now, request_context, proto::GoLocal::REASON_POLICY_FAILURE,
-                           state_.describe_slow_policy());
+                           state_.describe_policy_fault());
   } else if (robot.service.state == ServiceState::kShed) {
     replies_.send_go_local(now, request_context, proto::GoLocal::REASON_SHED,
-                           state_.describe_slow_policy(),
+                           state_.describe_policy_fault(),
                            state_.workers.get_driver_limits().shed_retry_time);
   } else if (demand.is_held) {
     hold_position(now, queued, robot);
@@ -240,7 +240,8 @@ bool RequestIntake::request_input_check(const proto::ChunkRequest& request,
   }
   if (robot.input_check != InputCheck::kPassed) {
     const WorkerBatch* batch = state_.workers.find_batch(robot.service.key);
-    const bool is_stalled = state_.workers.is_stalled() || (batch != nullptr && batch->is_overdue);
+    const bool is_stalled =
+        state_.workers.is_stalled() || (batch != nullptr && batch->is_overdue());
     const bool is_pending =
         !is_stalled && !request.omits_observation() && robot.service.state != ServiceState::kShed &&
         (robot.input_check == InputCheck::kPending || state_.queue.get_entries().empty());

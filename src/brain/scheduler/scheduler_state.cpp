@@ -29,10 +29,10 @@ Duration SchedulerState::compute_required_horizon() const {
   return (2 * turnaround / kHorizonStep + 1) * kHorizonStep;
 }
 
-std::string SchedulerState::describe_slow_policy() const {
+std::string SchedulerState::describe_policy_fault() const {
   const Duration required_horizon = compute_required_horizon();
   if (required_horizon == 0ns) {
-    return {};
+    return outputs.describe_corruption();
   }
   return "the policy is too slow: a call takes " + std::to_string(estimate_call_time(0) / 1ms) +
          " ms, which needs horizon_ms = " + std::to_string(required_horizon / 1ms);

@@ -4,6 +4,7 @@
 #include "brain/robot_table.h"
 #include "brain/scheduler/fault_isolation.h"
 #include "brain/scheduler/input_pool.h"
+#include "brain/scheduler/output_monitor.h"
 #include "brain/scheduler/request_planner.h"
 #include "brain/transport/channel_table.h"
 
@@ -18,6 +19,7 @@ struct SchedulerState {
   PolicyConfig policy;
   Admission admission;
   WorkerPool workers;
+  OutputMonitor outputs{workers};
   RequestQueue queue;
   RequestPlanner planner{admission, workers, queue};
   InputPool input_pool;
@@ -34,13 +36,13 @@ struct SchedulerState {
   [[nodiscard]] Duration estimate_call_time(double deviation_count) const;
   // The horizon that two turnarounds need; 0 unless the policy is too slow for the configured one.
   [[nodiscard]] Duration compute_required_horizon() const;
-  // Empty if compute_required_horizon() is 0.
-  [[nodiscard]] std::string describe_slow_policy() const;
+  // Empty unless a worker is corrupt, or the policy is too slow.
+  [[nodiscard]] std::string describe_policy_fault() const;
   // The running trial of a suspect robot, if an overrun would be its input's fault; else nullptr.
   [[nodiscard]] const WorkerBatch* find_timed_trial(RobotKey robot_key) const {
     const WorkerBatch* batch =
         isolation.get_trial_count(robot_key) > 0 ? workers.find_batch(robot_key) : nullptr;
-    return batch != nullptr && batch->is_timed_trial() ? batch : nullptr;
+    return batch != nullptr && batch->kind == BatchKind::kTimedTrial ? batch : nullptr;
   }
   void update_plan(BrainTime now) {
     admission.update_plan(now, workers, planner.get_planned_hold_time());

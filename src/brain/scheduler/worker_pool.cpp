@@ -41,7 +41,7 @@ void WorkerPool::update_config(const ClusterConfig& config) {
 void WorkerPool::mark_ready(BrainTime now, std::size_t worker_index, Duration warm_up_time) {
   // A warm-up is not timed, so it shows nothing about the speed of a brain that has run no batch.
   const FinishedRun warm_up{.finish_time = now, .was_timely = cost_model_.has_samples()};
-  workers_.at(worker_index) = {.is_ready = true,
+  workers_.at(worker_index) = {.state = WorkerState::kReady,
                                .warm_up_time = warm_up_time,
                                .newest = warm_up,
                                .newest_with_task = warm_up};
@@ -67,15 +67,18 @@ bool WorkerPool::needs_calibration(BrainTime now, std::size_t worker_index, bool
 
 std::optional<std::size_t> WorkerPool::find_idle_worker() const {
   const auto worker = std::ranges::find_if(
-      workers_, [](const Worker& candidate) { return candidate.is_ready && !candidate.batch; });
+      workers_, [](const Worker& candidate) { return candidate.is_ready() && !candidate.batch; });
   return worker != workers_.end() ? std::optional(worker - workers_.begin()) : std::nullopt;
 }
 
 std::optional<std::size_t> WorkerPool::find_longest_idle_worker() const {
-  const auto worker = std::ranges::min_element(workers_, {}, [](const Worker& candidate) {
-    return candidate.is_ready && !candidate.batch ? candidate.newest.finish_time : BrainTime::max();
-  });
-  return find_idle_worker() ? std::optional(worker - workers_.begin()) : std::nullopt;
+  const auto get_idle_time = [](const Worker& worker) {
+    return worker.state >= WorkerState::kCorrupt && !worker.batch ? worker.newest.finish_time
+                                                                  : BrainTime::max();
+  };
+  const auto worker = std::ranges::min_element(workers_, {}, get_idle_time);
+  return get_idle_time(*worker) != BrainTime::max() ? std::optional(worker - workers_.begin())
+                                                    : std::nullopt;
 }
 
 void WorkerPool::start_batch(BrainTime now, std::size_t worker_index, std::size_t batch_size,
@@ -91,20 +94,22 @@ void WorkerPool::start_batch(BrainTime now, std::size_t worker_index, std::size_
   const FinishedRun& reference = has_task ? worker.newest_with_task : worker.newest;
   // Until the superseded batch is overdue, the worker's newest batch can precede a slowdown.
   const WorkerBatch* superseded = is_trial ? find_batch(request_contexts[0].robot_key) : nullptr;
-  worker.batch =
-      WorkerBatch{.worker_index = worker_index,
+  BatchKind kind = request_contexts.empty() ? BatchKind::kCalibration : BatchKind::kShared;
+  if (is_trial) {
+    const bool has_reference = reference.was_timely &&
+                               has_finished_recently(now, worker, reference) &&
+                               (superseded == nullptr || superseded->is_overdue());
+    kind = has_reference ? BatchKind::kTimedTrial : BatchKind::kTrial;
+  }
+  const Duration overrun_limit = scale_duration(horizon_, kHangFractionOfHorizon);
+  worker.batch = {.worker_index = worker_index,
                   .size = batch_size,
-                  .start_time = now,
-                  .hang_timeout = expected_time + scale_duration(horizon_, kHangFractionOfHorizon),
-                  .late_time = now + (cost_model_.has_samples()
-                                          ? expected_time
-                                          : scale_duration(horizon_, kHangFractionOfHorizon)),
-                  .restart_time = worker.warm_up_time,
-                  .is_trial = is_trial,
-                  .has_timely_reference = reference.was_timely &&
-                                          has_finished_recently(now, worker, reference) &&
-                                          (superseded == nullptr || superseded->is_overdue),
+                  .kind = kind,
                   .has_task = has_task,
+                  .start_time = now,
+                  .hang_timeout = expected_time + overrun_limit,
+                  .late_time = now + (cost_model_.has_samples() ? expected_time : overrun_limit),
+                  .restart_time = worker.warm_up_time,
                   .request_contexts = std::move(request_contexts)};
 }
 
@@ -121,14 +126,14 @@ const WorkerBatch* WorkerPool::find_batch(RobotKey robot_key) const {
 
 bool WorkerPool::blocks_request(const RequestContext& request) const {
   const WorkerBatch* batch = find_batch(request.robot_key);
-  if (batch == nullptr || batch->is_trial) {
+  if (batch == nullptr || batch->is_trial()) {
     return batch != nullptr;
   }
   if (batch->find_request(request.robot_key)->scene_version != request.scene_version) {
-    return request.arrival_time > batch->late_time && !batch->is_overdue;
+    return request.arrival_time > batch->late_time && !batch->is_overdue();
   }
   // Decided by arrival_time, because the robot of a request that has waited may have another owner.
-  return !batch->is_overdue || request.arrival_time < batch->start_time + batch->hang_timeout ||
+  return !batch->is_overdue() || request.arrival_time < batch->start_time + batch->hang_timeout ||
          request.arrival_time + nominal_period_ + cost_model_.predict_likely_time(1) +
                  scale_duration(horizon_, kHangFractionOfHorizon) <
              request.get_coverage_deadline();
@@ -137,46 +142,72 @@ bool WorkerPool::blocks_request(const RequestContext& request) const {
 const WorkerBatch* WorkerPool::detect_overdue_batch(BrainTime now) {
   for (Worker& worker : workers_) {
     if (worker.batch && now - worker.batch->start_time >= worker.batch->hang_timeout &&
-        !std::exchange(worker.batch->is_overdue, true)) {
+        std::exchange(worker.batch->progress, BatchProgress::kOverdue) != BatchProgress::kOverdue) {
       return &*worker.batch;
     }
   }
   return nullptr;
 }
 
-WorkerBatch WorkerPool::finish_batch(BrainTime now, std::size_t worker_index,
-                                     BatchOutcome outcome) {
+BatchVerdict WorkerPool::judge_batch(BrainTime now, const FinishedBatch& batch,
+                                     BatchOutcome outcome) const {
+  const bool is_paused = batch.progress == BatchProgress::kPaused;
+  if (outcome == BatchOutcome::kFailed) {
+    // A pause of the process can cause a timeout, but does not make a batch overdue.
+    return is_paused || get_state(batch.worker_index) == WorkerState::kDown
+               ? BatchVerdict::kInterrupted
+               : BatchVerdict::kFailed;
+  }
+  if (!is_paused && (batch.is_overdue() || is_policy_too_slow())) {
+    if (batch.duration > max_batch_time_) {
+      return BatchVerdict::kUnusablySlow;
+    }
+    if (is_outlier(now, batch)) {
+      return BatchVerdict::kSlow;
+    }
+  }
+  return batch.duration + batch.pause_time > max_batch_time_ ? BatchVerdict::kInconclusive
+                                                             : BatchVerdict::kTimely;
+}
+
+FinishedBatch WorkerPool::finish_batch(BrainTime now, std::size_t worker_index,
+                                       BatchOutcome outcome) {
   Worker& worker = workers_.at(worker_index);
   CHECK(worker.batch.has_value());
-  WorkerBatch batch = *std::exchange(worker.batch, std::nullopt);
-  batch.duration = now - batch.start_time;
-  const bool has_overrun = batch.duration >= batch.hang_timeout || is_policy_too_slow();
-  batch.exceeds_limit = batch.duration > max_batch_time_;
-  batch.is_too_slow =
-      has_overrun && !batch.was_paused && (batch.exceeds_limit || is_outlier(now, batch));
-  worker.is_ready = outcome != BatchOutcome::kFailed;
-  failure_time_ = worker.is_ready ? failure_time_ : now;
+  FinishedBatch batch{*std::exchange(worker.batch, std::nullopt)};
+  batch.duration = std::max(now - batch.start_time - batch.pause_time, 0ns);
+  batch.progress =
+      now - batch.start_time >= batch.hang_timeout ? BatchProgress::kOverdue : batch.progress;
+  batch.verdict = judge_batch(now, batch, outcome);
+  const bool has_overrun = batch.is_overdue() || is_policy_too_slow();
+  if (batch.has_failed()) {
+    worker.state = WorkerState::kDown;
+    failure_time_ = now;
+  }
   // Without a fit, an example input that takes most of hang_timeout suggests a slow worker.
   const bool is_inconclusive =
       batch.size == 0 && !cost_model_.has_samples() && 2 * batch.duration > batch.hang_timeout;
-  worker.newest = {.finish_time = now,
-                   .was_timely = !has_overrun && !is_inconclusive,
-                   .was_calibration = batch.request_contexts.empty()};
+  worker.newest = {
+      .finish_time = now,
+      .was_timely = !has_overrun && !is_inconclusive &&
+                    (batch.pause_time == 0ns || batch.verdict == BatchVerdict::kTimely),
+      .was_calibration = batch.request_contexts.empty()};
   if (batch.has_task) {
     worker.newest_with_task = worker.newest;
   }
   for (Worker& other : workers_) {
-    if (worker.newest.was_timely && other.batch && other.batch->start_time <= batch.start_time &&
-        (batch.has_task || !other.batch->has_task)) {
-      other.batch->has_timely_reference = true;
+    if (worker.newest.was_timely && other.batch && other.batch->is_trial() &&
+        other.batch->start_time <= batch.start_time && (batch.has_task || !other.batch->has_task)) {
+      other.batch->kind = BatchKind::kTimedTrial;
     }
   }
-  if (outcome == BatchOutcome::kComputed && !batch.was_paused &&
-      !(batch.is_too_slow && batch.is_timed_trial())) {
+  if (outcome == BatchOutcome::kComputed && batch.pause_time == 0ns &&
+      !(batch.is_too_slow() && batch.kind == BatchKind::kTimedTrial)) {
     batch.has_changed_speed =
         cost_model_.record_batch(batch.size, batch.duration, is_shift_urgent(batch));
     update_max_batch_size();
-  } else if (batch.size == 0 && !batch.exceeds_limit && is_policy_too_slow()) {
+  } else if (batch.size == 0 && batch.duration + batch.pause_time <= max_batch_time_ &&
+             is_policy_too_slow()) {
     cost_model_ = {};  // The policy's example input was within the limit: discard the fit.
     update_max_batch_size();
   }
@@ -189,7 +220,7 @@ WorkerBatch WorkerPool::finish_batch(BrainTime now, std::size_t worker_index,
 }
 
 // With samples this far apart, chunks would expire before three of them have confirmed a shift.
-bool WorkerPool::is_shift_urgent(const WorkerBatch& batch) const {
+bool WorkerPool::is_shift_urgent(const FinishedBatch& batch) const {
   const Duration interval = cost_model_.predict_time(batch.size) / std::ssize(workers_);
   return batch.duration < batch.hang_timeout &&
          2 * interval > scale_duration(horizon_, kHangFractionOfHorizon);
@@ -210,17 +241,18 @@ bool WorkerPool::is_policy_too_slow() const {
 
 bool WorkerPool::is_stalled() const {
   const auto overdue_count = std::ranges::count_if(
-      workers_, [](const Worker& worker) { return worker.batch && worker.batch->is_overdue; });
+      workers_, [](const Worker& worker) { return worker.batch && worker.batch->is_overdue(); });
   // One robot's input can stall two batches.
   return overdue_count >=
-         std::min<std::ptrdiff_t>(std::ranges::count(workers_, true, &Worker::is_ready), 3);
+         std::min<std::ptrdiff_t>(std::ranges::count_if(workers_, &Worker::is_ready), 3);
 }
 
 void WorkerPool::exclude_pause(Duration duration) {
   for (Worker& worker : workers_) {
     if (worker.batch) {
       worker.batch->hang_timeout += duration;
-      worker.batch->was_paused = true;
+      worker.batch->pause_time += duration;
+      worker.batch->progress = std::max(worker.batch->progress, BatchProgress::kPaused);
     }
   }
 }
@@ -241,7 +273,7 @@ std::size_t WorkerPool::count_usable_workers(BrainTime now) const {
     return 0;
   }
   return std::ranges::count_if(
-      workers_, [&](const Worker& worker) { return worker.is_ready && !is_hung(worker); });
+      workers_, [&](const Worker& worker) { return worker.is_ready() && !is_hung(worker); });
 }
 
 std::size_t WorkerPool::find_batch_size(Duration max_time) const {
@@ -283,10 +315,10 @@ double WorkerPool::compute_proven_capacity_hz(BrainTime now) const {
 BrainTime WorkerPool::predict_free_time(BrainTime now, double deviation_count) const {
   BrainTime free_time = BrainTime::max();
   for (const Worker& worker : workers_) {
-    if (worker.is_ready && !worker.batch) {
+    if (worker.is_ready() && !worker.batch) {
       return now;
     }
-    if (worker.is_ready && !worker.batch->is_overdue) {
+    if (worker.is_ready() && !worker.batch->is_overdue()) {
       free_time =
           std::min(free_time, worker.batch->start_time + cost_model_.predict_upper_time(
                                                              worker.batch->size, deviation_count));
@@ -300,7 +332,7 @@ std::vector<std::size_t> WorkerPool::sort_workers_by_free_time() const {
   std::iota(indices.begin(), indices.end(), 0);
   std::ranges::stable_sort(indices, {}, [&](std::size_t index) {
     const auto& batch = workers_[index].batch;
-    if (!workers_[index].is_ready || (batch && batch->is_overdue)) {
+    if (!workers_[index].is_ready() || (batch && batch->is_overdue())) {
       return BrainTime::max();
     }
     return batch ? batch->start_time + cost_model_.predict_time(batch->size) : BrainTime::min();

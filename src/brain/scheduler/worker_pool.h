@@ -4,8 +4,8 @@
 #include <vector>
 
 #include "brain/brain_environment.h"
-#include "brain/request_context.h"
 #include "brain/scheduler/cost_model.h"
+#include "brain/scheduler/worker_batch.h"
 #include "config/cluster_config.h"
 
 namespace fleetbrain {
@@ -16,36 +16,11 @@ enum class BatchOutcome : std::uint8_t {
   kFailed,
 };
 
-struct WorkerBatch {
-  std::size_t worker_index = 0;
-  std::size_t size = 0;
-  BrainTime start_time;
-  Duration hang_timeout{};
-  BrainTime late_time;      // A normal batch has finished by then.
-  Duration restart_time{};  // What the worker's newest warm-up took.
-  bool is_trial = false;    // Of one robot, whose input may be what made an earlier batch fail.
-  // A batch just before it, or one that started later, has run at the normal speed.
-  bool has_timely_reference = false;
-  // It has a task, or is the calibration for a trial with one. A policy may skip its model for idle
-  // robots, so only such a batch is a reference for another.
-  bool has_task = false;
-  bool was_paused = false;
-  bool is_overdue = false;
-  std::vector<RequestContext> request_contexts;
-  // These are set when the batch finishes.
-  Duration duration{};
-  // It overran, and either no robot could use such a chunk, or other robots' inputs do not overrun.
-  bool is_too_slow = false;
-  bool exceeds_limit = false;      // No robot could use such a chunk.
-  bool has_changed_speed = false;  // Its duration has rescaled the cost model.
-
-  // nullptr if the batch holds no request of the robot.
-  [[nodiscard]] const RequestContext* find_request(RobotKey robot_key) const {
-    const auto request = std::ranges::find(request_contexts, robot_key, &RequestContext::robot_key);
-    return request != request_contexts.end() ? &*request : nullptr;
-  }
-  // An overrun is due to the input, and not to a slowdown of the brain.
-  [[nodiscard]] bool is_timed_trial() const { return is_trial && has_timely_reference; }
+enum class WorkerState : std::uint8_t {
+  kStarting,  // Its first warm-up has not ended.
+  kDown,      // It has failed, and is being restarted.
+  kCorrupt,   // It runs, but no robot can use its chunks. It gets only calibrations.
+  kReady,
 };
 
 // The state of a brain's accelerators, and the capacity that they have shown.
@@ -56,9 +31,18 @@ class WorkerPool {
   void update_config(const ClusterConfig& config);
   void set_driver_limits(const DriverLimits& limits) { driver_limits_ = limits; }
   void mark_ready(BrainTime now, std::size_t worker_index, Duration warm_up_time = {});
-  void mark_failed(std::size_t worker_index) { workers_.at(worker_index).is_ready = false; }
+  // kDown during a batch says that the worker was ended from outside.
+  void set_state(std::size_t worker_index, WorkerState state) {
+    workers_.at(worker_index).state = state;
+  }
+  [[nodiscard]] WorkerState get_state(std::size_t worker_index) const {
+    return workers_.at(worker_index).state;
+  }
+  [[nodiscard]] std::size_t count_workers(WorkerState state) const {
+    return std::ranges::count(workers_, state, &Worker::state);
+  }
   [[nodiscard]] std::optional<std::size_t> find_idle_worker() const;
-  // The idle worker whose newest batch is the oldest.
+  // The idle worker whose newest batch is the oldest, which can be corrupt.
   [[nodiscard]] std::optional<std::size_t> find_longest_idle_worker() const;
   // Whether a calibration must first show that the worker is healthy, if the result of a trial on
   // it is to say anything about the input.
@@ -81,7 +65,7 @@ class WorkerPool {
     return workers_.at(worker_index).batch.value().size;
   }
   // After kFailed the worker is not ready.
-  WorkerBatch finish_batch(BrainTime now, std::size_t worker_index, BatchOutcome outcome);
+  FinishedBatch finish_batch(BrainTime now, std::size_t worker_index, BatchOutcome outcome);
   // By the cost model, not even a batch of one is answered in time.
   [[nodiscard]] bool is_policy_too_slow() const;
   // The whole process was stopped for `duration`, which says nothing about the policy.
@@ -127,18 +111,21 @@ class WorkerPool {
     bool was_calibration = false;
   };
   struct Worker {
-    bool is_ready = false;
+    WorkerState state = WorkerState::kStarting;
     std::optional<WorkerBatch> batch;
     Duration warm_up_time{};
     FinishedRun newest;            // A warm-up or batch.
     FinishedRun newest_with_task;  // A warm-up, or a batch with has_task.
+
+    [[nodiscard]] bool is_ready() const { return state == WorkerState::kReady; }
   };
 
   [[nodiscard]] bool has_finished_recently(BrainTime now, const Worker& worker,
                                            const FinishedRun& run) const;
   [[nodiscard]] bool is_outlier(BrainTime now, const WorkerBatch& batch) const;
-
-  [[nodiscard]] bool is_shift_urgent(const WorkerBatch& batch) const;
+  [[nodiscard]] BatchVerdict judge_batch(BrainTime now, const FinishedBatch& batch,
+                                         BatchOutcome outcome) const;
+  [[nodiscard]] bool is_shift_urgent(const FinishedBatch& batch) const;
   // The most efficient size whose batch takes at most `max_time`, or 1.
   [[nodiscard]] std::size_t find_batch_size(Duration max_time) const;
   [[nodiscard]] double compute_throughput_hz(BrainTime now, std::size_t batch_size) const;

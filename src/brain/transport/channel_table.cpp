@@ -7,6 +7,8 @@ namespace fleetbrain {
 namespace {
 
 constexpr Duration kEntryLifetime = 60s;
+// A robot sends its copies at once, and its next request at least a tick later.
+constexpr Duration kMaxCopyDelay = 1ms;
 
 }  // namespace
 
@@ -77,6 +79,11 @@ RobotChannel* ChannelTable::receive_packet(BrainTime now, const Endpoint& source
     robot = store_channel(*identity, robot, *std::move(new_channel));
   }
   robot->last_packet_time = now;
+  robot->copied_packet_bytes = status == Channel::ReceiveStatus::kComplete &&
+                                       message.chunk_request().extra_reply_count() > 0 &&
+                                       robot->channel.get_reassembly_time() == 0ns
+                                   ? packet.size()
+                                   : 0;
   track_transfer(key, *robot);
   if (status != Channel::ReceiveStatus::kComplete) {
     return nullptr;
@@ -86,6 +93,14 @@ RobotChannel* ChannelTable::receive_packet(BrainTime now, const Endpoint& source
         robot->channel.get_reassembly_time().count());
   }
   return robot;
+}
+
+bool ChannelTable::is_probable_copy(BrainTime now, std::string_view packet) {
+  const std::optional<RobotIdentity> identity = parse_packet_identity(packet);
+  const RobotChannel* robot =
+      identity ? find_channel(make_robot_key(identity->site_id, identity->robot_id)) : nullptr;
+  return robot != nullptr && robot->copied_packet_bytes == packet.size() &&
+         now - robot->last_packet_time < kMaxCopyDelay;
 }
 
 void ChannelTable::prefetch_channel(RobotKey key) const {

@@ -22,6 +22,8 @@ struct RobotChannel {
   RobotIdentity identity;
   Channel channel;
   BrainTime last_packet_time;
+  // The size of the newest packet, if it was a request that the robot sends copies of; otherwise 0.
+  std::size_t copied_packet_bytes = 0;
 
   [[nodiscard]] RobotKey get_key() const {
     return make_robot_key(identity.site_id, identity.robot_id);
@@ -40,6 +42,8 @@ class ChannelTable {
   RobotChannel* receive_packet(BrainTime now, const Endpoint& source, std::string_view packet,
                                proto::UplinkMessage& message, FragmentFilter* filter = nullptr,
                                Duration packet_age = {});
+  // Whether the packet is probably a copy of its sender's newest request, without opening it.
+  [[nodiscard]] bool is_probable_copy(BrainTime now, std::string_view packet);
   // For a message that another table has authenticated. Returns nullptr if its key is obsolete.
   RobotChannel* accept_sender(BrainTime now, const RobotIdentity& identity);
   void prefetch_channel(RobotKey key) const;

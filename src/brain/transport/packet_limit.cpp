@@ -24,6 +24,11 @@ constexpr Duration kMaxShedRetryTime = 1s;
 // the robots that got the old value count as absent.
 constexpr double kMaxRetryTimeSlope = 0.05;
 
+// Copies double a robot's packets, so above this utilization they alone can saturate the brain.
+constexpr double kLimitUtilization = 0.5;
+// It outlasts the backlog of a burst, and the robots' longest period.
+constexpr Duration kLimitDuration = 2s;
+
 double subtract_rate(double limit_hz, double rate_hz) {
   return std::max(limit_hz - rate_hz, kMinPolicyFraction * limit_hz);
 }
@@ -52,6 +57,10 @@ void PacketLimit::update_rates(BrainTime now, std::uint64_t held_chunk_count) {
                                    std::min(to_seconds(window) / kHeldRateWindowSeconds, 1.0));
     held_chunk_count_ = held_chunk_count;
     window_start_time_ = now;
+    if (small_request_rate_hz_ + driver_limits_.probe_rate_hz + shed_rate_hz_ >=
+        kLimitUtilization * driver_limits_.capacity_hz) {
+      limit_end_time_ = now + kLimitDuration;
+    }
   }
 }
 
@@ -69,6 +78,7 @@ DriverLimits PacketLimit::get_limits() const {
   DriverLimits limits = driver_limits_;
   limits.capacity_hz = subtract_rate(limits.capacity_hz, mean_held_rate_hz_ + shed_rate_hz_);
   limits.shed_retry_time = shed_retry_time_;
+  limits.is_at_packet_limit = is_at_limit();
   if (total_load_.get_utilization() >= kMinMeasuredUtilization) {
     // A held robot's request is small, unless it carries an observation for an input check.
     const double small_held_hz = std::min(held_rate_hz_, small_request_rate_hz_);

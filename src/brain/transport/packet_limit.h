@@ -21,6 +21,7 @@ class PacketLimit {
   void update_shed_count(BrainTime now, std::size_t shed_robot_count);
   void set_bulk_load(std::size_t receiver_index, const BulkLoad& load);
 
+  [[nodiscard]] bool is_at_limit() const { return window_start_time_ < limit_end_time_; }
   [[nodiscard]] DriverLimits get_limits() const;
   [[nodiscard]] const BulkLoad& get_total_load() const { return total_load_; }
 
@@ -31,7 +32,8 @@ class PacketLimit {
   BrainTime window_start_time_;
   double small_request_count_ = 0;  // Since window_start_time_.
   double small_request_rate_hz_ = 0;
-  std::uint64_t held_chunk_count_ = 0;  // At window_start_time_.
+  std::uint64_t held_chunk_count_ = 0;           // At window_start_time_.
+  BrainTime limit_end_time_ = BrainTime::min();  // Of is_at_packet_limit.
   double held_rate_hz_ = 0;
   double mean_held_rate_hz_ = 0;
   BrainTime shed_update_time_;

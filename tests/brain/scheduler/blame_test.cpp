@@ -2,8 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "brain/brain_harness.h"
-#include "brain/scheduler/isolation_state.h"
-#include "brain/scheduler/worker_pool.h"
+#include "brain/scheduler/fault_isolation.h"
 
 namespace fleetbrain {
 namespace {
@@ -142,6 +141,47 @@ TEST_F(BlameTest, TerminatedWorkersRequireOneTrialEachTime) {
   }
   for (const proto::DownlinkMessage& reply : robots.front().replies) {
     ASSERT_LE(reply.go_local().schedule().trial_count(), 1);
+  }
+}
+
+TEST(InterruptionTest, OnlyTheThirdTerminatedBatchInARowQuarantinesItsRobot) {
+  BrainHarness environment;
+  FaultIsolation isolation(environment);
+  const BrainTime now{100s};
+  RequestContext request;
+  const auto finish_trial = [&](BatchVerdict verdict) {
+    ++request.sequence.value;
+    const FinishedBatch batch{{.size = 1,
+                               .kind = BatchKind::kTimedTrial,
+                               .start_time = now,
+                               .request_contexts = {request}},
+                              10ms,
+                              verdict};
+    isolation.handle_finished_batch(now, batch, batch.has_failed() ? Error{"SIGTERM"} : Result<>(),
+                                    {});
+    return isolation.is_quarantined(now, request.robot_key);
+  };
+  for (int count = 0; count < 3; ++count) {
+    EXPECT_FALSE(finish_trial(BatchVerdict::kTimely));
+    EXPECT_FALSE(finish_trial(BatchVerdict::kInterrupted));
+    EXPECT_FALSE(finish_trial(BatchVerdict::kInterrupted));
+    EXPECT_EQ(isolation.get_trial_count(request.robot_key), 1);
+  }
+  EXPECT_TRUE(finish_trial(BatchVerdict::kInterrupted));
+}
+
+TEST(InterruptionTest, PauseExcusesOnlyItsOwnDuration) {
+  for (const auto& [duration, expected_verdict] :
+       {std::pair{910ms, BatchVerdict::kInconclusive},
+        std::pair{1900ms, BatchVerdict::kUnusablySlow}}) {
+    WorkerPool workers(1);
+    workers.update_config({});
+    workers.mark_ready({}, 0);
+    workers.start_batch({}, 0, 1, {RequestContext{}});
+    workers.exclude_pause(900ms);
+    EXPECT_EQ(workers.finish_batch(BrainTime{duration}, 0, BatchOutcome::kComputed).verdict,
+              expected_verdict);
+    EXPECT_TRUE(workers.needs_calibration(BrainTime{duration}, 0, /*has_task=*/false));
   }
 }
 

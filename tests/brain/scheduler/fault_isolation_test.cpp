@@ -85,20 +85,14 @@ TEST_F(FaultIsolationTest, FindsAnInputThatCrashesOnlySometimes) {
 }
 
 TEST_F(FaultIsolationTest, TakesOverTheTrialOfAPreviousOwner) {
-  const struct {
-    std::optional<std::uint32_t> trial_count;
-    GoLocal::Reason expected_reason;
-  } cases[] = {{1, GoLocal::REASON_QUARANTINED},
-               {std::nullopt, GoLocal::REASON_QUARANTINED},
-               {0, GoLocal::REASON_POLICY_FAILURE}};
-  for (const auto& [trial_count, expected_reason] : cases) {
+  for (const auto& [trial_count, expected_reason] :
+       {std::pair{1U, GoLocal::REASON_QUARANTINED},
+        std::pair{0U, GoLocal::REASON_POLICY_FAILURE}}) {
     Robot& robot = add_robot();
     robot.effect = kCrash;
     proto::UplinkMessage message = make_request(robot);
     message.mutable_chunk_request()->set_is_failover(true);
-    if (trial_count) {
-      message.mutable_chunk_request()->set_trial_count(*trial_count);
-    }
+    message.mutable_chunk_request()->set_trial_count(trial_count);
     send_message(robot, message);
     run_for(2s);
     EXPECT_EQ(get_refusal(robot).reason(), expected_reason);

@@ -65,10 +65,10 @@ TEST_F(TwoWorkerStatusTest, NamesTheHorizonThatASlowPolicyNeeds) {
   EXPECT_TRUE(status.can_serve);
   EXPECT_LE(status.load, 1);
   EXPECT_THAT(status.required_horizon, testing::AllOf(testing::Gt(520ms), testing::Le(750ms)));
-  EXPECT_THAT(status.slow_policy_description,
+  EXPECT_THAT(status.policy_fault_description,
               testing::EndsWith("horizon_ms = " + std::to_string(status.required_horizon / 1ms)));
   update_config({.horizon = status.required_horizon}, /*max_batch=*/1);
-  EXPECT_EQ(core->get_status(now).slow_policy_description, "");
+  EXPECT_EQ(core->get_status(now).policy_fault_description, "");
 }
 
 }  // namespace
