@@ -80,6 +80,7 @@ struct RobotDemand {
 
 // When a served robot sends, which RequestPlanner decides.
 struct RobotTiming {
+  PlanSequence sequence;  // Of its newest request.
   Endpoint source;
   std::uint32_t extra_reply_count = 0;
   BrainTime due_time = BrainTime::min();     // The origin_time of the next request.

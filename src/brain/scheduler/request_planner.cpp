@@ -95,10 +95,10 @@ Duration RequestPlanner::get_period(const RobotService& robot) const {
 }
 
 // A request that precedes the reply to its predecessor ages by the batch time's jitter. One that
-// follows the reply waits for the next worker.
+// follows the reply takes a round trip, and waits for the next worker.
 bool RequestPlanner::awaits_replies(const RobotService& robot) const {
   return !robot.demand.is_held && likely_batch_time_ >= get_period(robot) &&
-         wait_time_ <= late_batch_time_ - batch_time_;
+         wait_time_ + robot.demand.round_trip <= late_batch_time_ - batch_time_;
 }
 
 Duration RequestPlanner::get_guard_time(const RobotService& robot) const {
@@ -134,6 +134,7 @@ BrainTime RequestPlanner::record_request(const RequestContext& request, RobotSer
   add_sample(timing.reassembly_time, request.arrival_time - request.first_packet_time);
   std::erase(awaited_robots_, robot.key);
 
+  timing.sequence = request.sequence;
   timing.source = request.source;
   timing.extra_reply_count = request.extra_reply_count;
   timing.invitation_count = 0;
@@ -208,7 +209,10 @@ void RequestPlanner::fill_schedule(const RequestContext& request, const RobotSer
       gap = std::max(gap, backlog_end_time_ - request.origin_time);
       period += batch_interval_;
     }
-    schedule.set_next_request_ns(gap.count());
+    // due_time can follow a later request, for each of which the robot adds a period.
+    const auto later_count = static_cast<std::int64_t>(
+        std::max(robot.timing.sequence, request.sequence).value - request.sequence.value);
+    schedule.set_next_request_ns((gap - later_count * period).count());
   }
   schedule.set_planned_hold_time_ms(static_cast<std::uint32_t>(planned_hold_time_ / 1ms));
   schedule.set_period_ns(period.count());

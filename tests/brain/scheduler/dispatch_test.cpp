@@ -168,6 +168,57 @@ TEST_F(DispatchTest, LongestPeriodLeavesTheRobotsOwnMargin) {
             ControlConfig{}.horizon - 210ms);
 }
 
+TEST_F(DispatchTest, ReplyNamesTheTimeThatFollowsItsOwnRequest) {
+  send_request(1);
+  send_request(1);
+  run_for(9ms);
+  const proto::RequestSchedule& schedule = robots[1].replies.at(0).chunk().schedule();
+  // The robot adds one period for its second request, which it sent 1 ms after the first.
+  EXPECT_EQ(Duration{schedule.next_request_ns()}, 1ms);
+}
+
+TEST_F(DispatchTest, AtThePacketLimitSendsNoCopiesAndOpensNone) {
+  proto::ChunkRequest fields;
+  fields.set_extra_reply_count(1);
+  start_robots(20);
+  for (const bool is_at_limit : {false, true, false}) {
+    core->set_driver_limits({.capacity_hz = is_at_limit ? 300.0 : 3000.0});
+    run_for(3s);
+    reset_counts();
+    proto::UplinkMessage message = make_request(robots[1]);
+    message.mutable_chunk_request()->MergeFrom(fields);
+    std::string packet = seal_message(robots[1], message);
+    deliver_packet(packet);
+    // A corrupt copy counts as rejected only if it is opened.
+    const std::uint64_t rejected_count = core->get_status(now).counters.rejected_packet_count;
+    packet.back() ^= 1;
+    deliver_packet(packet);
+    EXPECT_EQ(core->get_status(now).counters.rejected_packet_count - rejected_count,
+              is_at_limit ? 0 : 1);
+    run_for(100ms);
+    EXPECT_EQ(robots[1].chunk_count, is_at_limit ? 1 : 2);
+    EXPECT_EQ(robots[1].replies.at(0).chunk().schedule().is_at_packet_limit(), is_at_limit);
+  }
+}
+
+TEST_F(DispatchTest, AtThePacketLimitFewShedRobotsAreAskedToProbeTheirStandbys) {
+  core->set_driver_limits({.capacity_hz = 200});
+  start_robots(200);
+  run_for(5s);
+  reset_counts();
+  run_for(10s);
+  int refusal_count = 0;
+  int offer_count = 0;
+  for (const Robot& robot : robots) {
+    refusal_count += robot.go_local_count;
+    offer_count += static_cast<int>(std::ranges::count_if(robot.replies, [](const auto& reply) {
+      return reply.go_local().schedule().handover() == proto::RequestSchedule::HANDOVER_IF_CAPACITY;
+    }));
+  }
+  EXPECT_GT(refusal_count, 1000);
+  EXPECT_THAT(offer_count, testing::AllOf(testing::Gt(0), testing::Le(20)));
+}
+
 class TwoWorkerTest : public DispatchTest {
  protected:
   TwoWorkerTest() : DispatchTest(/*worker_count=*/2) {}
