@@ -163,7 +163,8 @@ class JobQueue:
         self._results[result.job.name] = result
         verdict = f"FAILED: {result.failure}" if result.failure else "passed"
         print(f"[{len(self._results)}/{self._job_count} at {self._get_elapsed_time():.0f} s] "
-              f"{result.job.name} ({result.duration_s:.0f} s) {verdict}", flush=True)
+              f"{result.job.name} ({result.duration_s:.0f} s, {result.cpu_time_s:.0f} s of CPU) "
+              f"{verdict}", flush=True)
         if result.failure and result.duration_s:
             self._print_log_excerpt(result.job)
 

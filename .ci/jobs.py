@@ -15,6 +15,9 @@ BUILD = "build/release"
 LARGE_SCENARIO_ROBOT_SECONDS = 20_000
 LARGEST_FLEET_ROBOT_COUNT = 10_000
 RELEASED_PROJECT = re.compile(r'get_released_project\("(.*?)"\)')
+# Only the full run has these tests, and the regression scenarios, under ThreadSanitizer.
+SINGLE_THREADED_LABELS = {"api", "ledger", "motion", "placement", "protocol", "raft",
+                          "sim_conventional", "sim_world"}
 ALL_CORES = 1024
 CHECK_SKIPS = "scripts/check_skips.sh .ci/allowed_skips.txt"
 SYSTEM_TESTS = r"^(system|sdk|audit)\."
@@ -46,8 +49,9 @@ def create_build_jobs() -> Iterator[Job]:
         yield Job(f"build/{version}", ["scripts/build_release.sh", version], core_count=6)
 
 
-def create_unit_test_job(stage: str, preset: str) -> Job:
-    script = (f"scripts/test.sh --preset {preset} -E '{SYSTEM_TESTS}|^{REGRESSIONS_TEST}$'\n"
+def create_unit_test_job(stage: str, preset: str, selection: str = "") -> Job:
+    script = (f"scripts/test.sh --preset {preset} -E '{SYSTEM_TESTS}|^{REGRESSIONS_TEST}$' "
+              f"{selection}\n"
               f"{CHECK_SKIPS} {preset} build/{preset}/test_output.log")
     return Job(f"{stage}/unit", create_shell_command(script), [f"build/{preset}"],
                has_own_cores=True, core_count=6, environment=SEED_LIMITS.get(preset, {}))
@@ -79,10 +83,19 @@ def create_ctest_jobs(stage: str, preset: str, selection: list[str],
         yield job
 
 
-def create_test_jobs(stage: str, preset: str, has_regressions: bool = True) -> Iterator[Job]:
+def create_test_jobs(stage: str, preset: str) -> Iterator[Job]:
     yield create_unit_test_job(stage, preset)
-    if has_regressions:
-        yield from create_ctest_jobs(stage, preset, ["-R", f"^{REGRESSIONS_TEST}$"], False)
+    yield from create_ctest_jobs(stage, preset, ["-R", REGRESSIONS_TEST], has_own_cores=False)
+
+
+def create_tsan_jobs(is_full: bool) -> Iterator[Job]:
+    if is_full:
+        yield from create_test_jobs("tsan", "tsan")
+        return
+    labels = {label for path in Path("tests").rglob("CMakeLists.txt")
+              for label in re.findall(r"fleetbrain_add_test\((\w+)", path.read_text())}
+    threaded_labels = "|".join(sorted(labels - SINGLE_THREADED_LABELS))
+    yield create_unit_test_job("tsan", "tsan", f"-L '^({threaded_labels})$'")
 
 
 def create_system_test_jobs(stage: str, preset: str) -> Iterator[Job]:
@@ -169,8 +182,7 @@ def create_jobs(is_full: bool) -> list[Job]:
         *create_source_check_jobs(base_commit),
         *create_test_jobs("test", "release"),
         *create_test_jobs("asan", "asan"),
-        # A regression scenario runs on one thread.
-        *create_test_jobs("tsan", "tsan", has_regressions=is_full),
+        *create_tsan_jobs(is_full),
         create_unit_test_job("aarch64", "aarch64"),
         *create_system_test_jobs("system", "release"),
         *create_system_test_jobs("asan_system", "asan"),

@@ -59,13 +59,6 @@ def print_summary(results: list[JobResult], queue: JobQueue) -> None:
     print(f"{len(results) - len(failures)} passed, {len(failures)} failed")
 
 
-def write_times(results: list[JobResult]) -> None:
-    (LOG_DIRECTORY / "times.tsv").write_text(
-        "job\tcore_count\tstart_s\tduration_s\tcpu_time_s\n" + "".join(
-            f"{result.job.name}\t{result.job.core_count}\t{result.start_time_s:.0f}\t"
-            f"{result.duration_s:.0f}\t{result.cpu_time_s:.0f}\n" for result in results))
-
-
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog=".ci/run", description=__doc__)
     parser.add_argument("patterns", nargs="*", metavar="STAGE|JOB",
@@ -88,7 +81,6 @@ def main() -> int:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     queue = JobQueue(jobs, sorted(os.sched_getaffinity(0))[:core_count], LOG_DIRECTORY)
     results = queue.run_jobs()
-    write_times(results)
     print_summary(results, queue)
     return int(any(result.failure for result in results))
 
