@@ -53,9 +53,10 @@ void ChunkSession::handle_timeout(RobotTime now) {
     task_deadline_ = now + context_.options.horizon / 2;
     cycle_.schedule_extra_request();
   }
+  // A brain whose rate leaves no coverage to spare has no capacity for a second extra request.
   if (const AttemptNumber attempt = context_.attempts.get_permitted_attempt();
       std::exchange(permitted_attempt_, attempt) != attempt && attempt != AttemptNumber{} &&
-      cycle_.get_periodic_time() > now + get_turnaround()) {
+      cycle_.get_periodic_time() > now + get_turnaround() && !timing_.is_coverage_critical()) {
     cycle_.schedule_extra_request();
   }
   cycle_.set_link_limits(
@@ -162,8 +163,9 @@ Result<> ChunkSession::send_request(RobotTime now) {
   ++context_.counters.request_count;
   timing_.record_request();
   deliveries_.record_request(now);
-  const RobotTime overdue_time = now + timing_.choose_reply_timeout(now, is_request_fragmented_) +
-                                 get_link().get_pacing_time(message.GetCachedSize());
+  const RobotTime overdue_time =
+      now + timing_.choose_reply_timeout(now, is_request_fragmented_, request.omits_observation()) +
+      get_link().get_pacing_time(message.GetCachedSize());
   // A request without a reply supersedes an older refusal.
   if (cycle_.add_request({header, activity_, overdue_time}) > newest_replied_sequence_) {
     clear_refusal();

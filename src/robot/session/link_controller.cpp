@@ -14,12 +14,19 @@ namespace {
 // The target of the queueing delay at the nominal demand. It is twice this without large requests,
 // and a higher jitter replaces it.
 constexpr Duration kTargetDelay = 2500us;
-// At the minimum demand the target is higher by this fraction, so that a robot that has yielded
-// more recovers sooner.
-constexpr double kTargetGrowth = 1.25;
+// The target doubles this often up to the minimum demand, and once for each unit of the level
+// beyond it, so that a robot that has yielded more recovers sooner.
+constexpr double kTargetDoublingCount = 3;
+// Jitter that a request's packets do not share is noise, and adds this many times to the target.
+// The aggregates of a contended cell show up to kTargetDelay of it.
+constexpr double kPacketJitterCount = 4;
+constexpr Duration kMaxNoise = 30ms;
+// A sample exceeds the decayed maximum of its predecessors by at most this many targets.
+constexpr double kMaxRiseTargetCount = 3;
+constexpr double kEnvelopeDecayFactor = 0.7;
 // In units of the level per second, for each multiple of the target by which the delay exceeds it.
 // A higher gain turns the samples' noise into unequal shares.
-constexpr double kIntegralGain = 0.04;
+constexpr double kIntegralGain = 0.05;
 // In units of the level, for a delay of one period above the target.
 constexpr double kProportionalGain = 2;
 // Of the mean delay.
@@ -27,17 +34,24 @@ constexpr Duration kSmoothingTime = 400ms;
 // Without a queue, the level falls at a speed that reaches these, in units per second, after
 // kMemoryTime. Large requests collide before they queue, and so leave little time to stop.
 constexpr double kRecoverySpeed = 0.85;
-constexpr double kLargeRequestRecoverySpeed = 0.28;
+constexpr double kLargeRequestRecoverySpeed = 0.32;
+// Per second. The part of the level that lies between the minimum size and the full rate lowers no
+// demand, and would otherwise accumulate until some robots yield rate while others have size left.
+constexpr double kLevelDecayRate = 0.2;
 // Also the time constant with which the peak delay decays.
 constexpr Duration kMemoryTime = 8s;
 // A stopped recovery starts again after this part of kMemoryTime.
 constexpr double kStoppedRecovery = -1.0 / 3;
+// Per second, for each target by which the mean delay exceeds kFaintDelayFraction of the target.
+constexpr double kRecoveryDecayRate = 1.5;
+constexpr double kFaintDelayFraction = 0.4;
 // The response to an outage, and to each further consecutive loss of a large request. A robot
 // without a queue stays this far below 0, so that one such event costs it nothing.
 constexpr double kLevelStep = 0.5;
 // A site's robots power on together. They spread their boots over up to this time, by the size of
 // their requests, and then their first requests over a quarter of it.
 constexpr Duration kMaxBootDelay = 800ms;
+constexpr double kMaxBootDelayBytes = 12'000;
 constexpr Duration kMaxProbeInterval = 400ms;
 // No brain has answered for this long in an outage.
 constexpr Duration kOutageTime = 250ms;
@@ -61,10 +75,10 @@ double divide_durations(Duration dividend, Duration divisor) {
   return to_seconds(dividend) / to_seconds(divisor);
 }
 
-// From 0 for a robot without sensor data to 1 for one whose requests are always large.
+// From 0 for a robot without sensor data to 1 for one whose smallest requests can fill a cell.
 double compute_size_weight(const RobotOptions& options) {
   const std::size_t bytes = options.min_observation_bytes.value_or(options.observation_bytes);
-  return std::min(static_cast<double>(bytes) / kLargeRequestBytes, 1.0);
+  return std::min(static_cast<double>(bytes) / kMaxBootDelayBytes, 1.0);
 }
 
 }  // namespace
@@ -89,7 +103,8 @@ void LinkController::record_uplink(RobotTime now, const Endpoint& destination,
   if (message.has_chunk_request()) {
     record_request(now, destination, message.chunk_request());
   }
-  if (!message.has_probe() && !message.has_boot_request()) {
+  // In a later boot, the ledger's silence says nothing about the link.
+  if (!message.has_probe() && (!message.has_boot_request() || has_limits_)) {
     return;
   }
   probe_time_ = probe_time_.value_or(now);
@@ -110,7 +125,10 @@ void LinkController::record_request(RobotTime now, const Endpoint& destination,
   period_factor_ = random_.draw_uniform(1 - kPeriodJitter, 1);
   epoch_ = request.grant().epoch();
   paths_.select_path(destination);
-  paths_.get_active_path().record_request(now, request, demand_.get_nominal_period());
+  paths_.get_active_path().record_request(
+      now, request,
+      std::min(scale_duration(demand_.get_nominal_period(), kMaxTransferFraction),
+               get_max_link_delay()));
   // A full queue drops a fragment of almost every large request, and its delay no longer grows.
   if (get_path().get_consecutive_loss_count() > 1 && get_path().is_request_large()) {
     lossless_level_ = lossless_level_.value_or(LevelSnapshot{level_, recovery_progress_});
@@ -200,10 +218,11 @@ void LinkController::handle_sample(RobotTime now, Duration queueing_delay) {
   const Duration max_elapsed = std::max(demand_.get_period(level_, activity_), horizon_ / 2);
   const Duration elapsed = std::min(now - sample_time_.value_or(now), max_elapsed);
   const double weight = divide_durations(elapsed, elapsed + kSmoothingTime);
-  const Duration delay = std::min(queueing_delay, horizon_ / 2);
+  queueing_delay = std::min(queueing_delay, horizon_ / 2);
+  const Duration delay = limit_outlier(queueing_delay);
   const Duration jitter = get_path().get_jitter();
   sample_time_ = now;
-  record_delay(now, delay);
+  record_delay(now, queueing_delay);
   mean_delay_ += scale_duration(delay - mean_delay_, weight);
   peak_delay_ =
       std::max(delay - 3 * jitter,
@@ -237,20 +256,30 @@ void LinkController::handle_sample(RobotTime now, Duration queueing_delay) {
   }
 }
 
+// A pause of a host delays one reply. A queue has delayed others before it, or soon delays more.
+Duration LinkController::limit_outlier(Duration delay) {
+  delay = std::min(delay,
+                   delay_envelope_ + scale_duration(compute_target_delay(), kMaxRiseTargetCount));
+  delay_envelope_ = std::max(delay, scale_duration(delay_envelope_, kEnvelopeDecayFactor));
+  return delay;
+}
+
+// The recovery slows in proportion to the delay. A threshold would let the samples' noise stop some
+// robots early and others far too late.
 double LinkController::update_recovery(Duration elapsed, Duration target) {
-  const bool is_large = demand_.limits_large_requests(level_);
-  const double speed =
-      std::max(recovery_progress_, 0.0) * (is_large ? kLargeRequestRecoverySpeed : kRecoverySpeed);
-  // A recovery stops at a clear sign of a queue, and starts again after a time without a faint one.
-  const Duration clear_delay = std::max(std::min(mean_delay_, 2 * standing_delay_),
-                                        mean_delay_ - 2 * get_path().get_jitter());
-  if (get_path().has_jitter() &&
-      (speed > 0 ? clear_delay > target : mean_delay_ > target * 2 / 3)) {
-    recovery_progress_ = kStoppedRecovery;
-    return 0;
+  const Duration delay = mean_delay_ - std::max(get_path().get_jitter() - 2 * kTargetDelay, 0ns);
+  const double excess = get_path().has_jitter()
+                            ? std::max(divide_durations(delay, target) - kFaintDelayFraction, 0.0)
+                            : 0;
+  recovery_progress_ = std::clamp(recovery_progress_ + divide_durations(elapsed, kMemoryTime) -
+                                      kRecoveryDecayRate * excess * to_seconds(elapsed),
+                                  kStoppedRecovery, 1.0);
+  const double progress = std::max(recovery_progress_, 0.0);
+  if (level_ > demand_.get_min_size_level() && level_ < demand_.get_full_rate_level()) {
+    return progress * kRecoverySpeed + kLevelDecayRate * (level_ - demand_.get_min_size_level());
   }
-  recovery_progress_ = std::min(recovery_progress_ + divide_durations(elapsed, kMemoryTime), 1.0);
-  return speed;
+  return progress *
+         (demand_.limits_large_requests(level_) ? kLargeRequestRecoverySpeed : kRecoverySpeed);
 }
 
 void LinkController::change_level(double change) {
@@ -262,12 +291,20 @@ double LinkController::get_level() const {
   return std::clamp(demand_.get_min_rate_level(), level_, level_ + proportional_level_);
 }
 
+// Large requests make a FIFO queue fluctuate long before it is full, which shows as jitter.
 Duration LinkController::compute_target_delay() const {
   const double fraction = std::clamp(level_ / demand_.get_min_rate_level(), 0.0, 1.0);
   const bool is_large = demand_.get_nominal_bytes() > kLargeRequestBytes;
-  return scale_duration(
-      std::max(is_large ? kTargetDelay : 2 * kTargetDelay, get_path().get_jitter()),
-      1 + kTargetGrowth * fraction * fraction);
+  const double doubling_count = kTargetDoublingCount * fraction * fraction * fraction +
+                                std::max(level_ - demand_.get_min_rate_level(), 0.0);
+  const Duration jitter = get_path().get_jitter();
+  const Duration nominal_target = std::max(is_large ? kTargetDelay : 2 * kTargetDelay, jitter / 2);
+  const Duration noise =
+      std::clamp(scale_duration(get_path().get_packet_jitter() - kTargetDelay, kPacketJitterCount),
+                 0ns, kMaxNoise);
+  return noise + std::max(std::min(scale_duration(nominal_target, std::exp2(doubling_count)),
+                                   kResumeDelay / 2),
+                          is_large && level_ < LinkDemand::kIdleLevel ? jitter * 3 / 2 : jitter);
 }
 
 // One sample counts at once as far as jitter cannot explain it.
@@ -309,8 +346,9 @@ Duration LinkController::get_min_period(Activity activity) const {
 
 // A robot that is alone on a slow link finds no queue until its requests overlap.
 double LinkController::get_max_bytes() const {
-  return kMaxTransferFraction * to_seconds(demand_.get_nominal_period()) *
-         get_path().get_bytes_per_second();
+  return std::min(kMaxTransferFraction * to_seconds(demand_.get_nominal_period()) *
+                      get_path().get_bytes_per_second(),
+                  get_path().get_burst_limit().get_max_bytes());
 }
 
 bool LinkController::is_stalled(RobotTime now) const {
@@ -357,8 +395,11 @@ Duration LinkController::get_min_probe_interval() const {
   }
   // On a busy link, unanswered probes are more likely to be queued than lost.
   if (probe_time_ && is_busy()) {
-    interval = std::max(
-        interval, scale_duration(kOutageTime, std::min(level_ / LinkDemand::kIdleLevel, 1.0)));
+    // An active robot that has size left to yield loses more by waiting than its probes cost.
+    const bool probes_sooner =
+        activity_ == Activity::kActive && level_ < demand_.get_min_size_level();
+    const double fraction = std::min(level_ / LinkDemand::kIdleLevel, probes_sooner ? 0.3 : 1.0);
+    interval = std::max(interval, scale_duration(kOutageTime, fraction));
   }
   interval = std::max({interval, surge_delay_, 2 * std::min(newest_delay_, predict_delay())});
   // No chunk is of use after such a round trip, whether or not it has become the base delay.

@@ -45,6 +45,8 @@ class LinkController {
   [[nodiscard]] Duration get_min_probe_interval() const;
   // The link has a queue far above the target.
   [[nodiscard]] bool is_congested() const;
+  // The robot has yielded to a queue, or has not yet reached its nominal large requests.
+  [[nodiscard]] bool is_busy() const;
   // The newest reply, to a probe too, has met a queue.
   [[nodiscard]] bool has_queue() const { return is_queueing_delay(newest_delay_); }
   [[nodiscard]] bool has_spare_airtime() const { return level_ <= 0; }
@@ -81,12 +83,12 @@ class LinkController {
   bool detect_longer_path(RobotTime now);
   void record_delay(RobotTime now, Duration delay);
   void handle_sample(RobotTime now, Duration queueing_delay);
+  Duration limit_outlier(Duration delay);
   // Returns the speed at which the level falls, in units per second.
   double update_recovery(Duration elapsed, Duration target);
   void change_level(double change);
   [[nodiscard]] double get_level() const;
   [[nodiscard]] Duration predict_delay() const;
-  [[nodiscard]] bool is_busy() const;
   [[nodiscard]] bool is_queueing_delay(Duration delay) const;
   [[nodiscard]] Duration compute_target_delay() const;
   [[nodiscard]] double get_max_bytes() const;
@@ -108,6 +110,7 @@ class LinkController {
   Duration standing_delay_{};  // The lower of the two newest samples.
   Duration mean_delay_{};
   Duration peak_delay_{};
+  Duration delay_envelope_{};
   Duration surge_delay_;  // Expected from the robots that power on or return with this one.
   std::optional<RobotTime> start_time_;
   std::optional<RobotTime> sample_time_;  // Of the newest reply to a request.

@@ -41,8 +41,9 @@ class LinkDemand {
 
   // Whether the level determines the airtime of large requests of active robots.
   [[nodiscard]] bool limits_large_requests(double level) const;
+  [[nodiscard]] double get_min_size_level() const { return kIdleLevel + size_range_; }
   [[nodiscard]] double get_full_rate_level() const {
-    return kIdleLevel + size_range_ + std::min(size_range_, 1.0);
+    return get_min_size_level() + std::min(size_range_, 1.0);
   }
   [[nodiscard]] double get_min_rate_level() const { return get_full_rate_level() + rate_range_; }
   [[nodiscard]] double get_shedding_level() const { return get_min_rate_level() + 1; }

@@ -39,6 +39,7 @@ void PathState::inherit_measurements(const PathState& previous) {
   }
   is_owner_new_ |= requests_[0].sequence != 0;
   transit_time_us_.reset();
+  transfer_.reset();
   requests_ = {Request{.send_time = requests_[0].send_time, .byte_count = requests_[0].byte_count}};
   consecutive_loss_count_ = 0;
 }
@@ -50,8 +51,9 @@ void PathState::record_distance(RobotTime now, Duration round_trip) {
   }
 }
 
-void PathState::record_request(RobotTime now, const proto::ChunkRequest& message, Duration period) {
-  period_ = period;
+void PathState::record_request(RobotTime now, const proto::ChunkRequest& message,
+                               Duration max_pacing_time) {
+  max_pacing_time_ = max_pacing_time;
   const bool is_retry = std::ranges::any_of(requests_, [&](const Request& request) {
     return request.is_missing && request.sequence > arrived_sequence_;
   });
@@ -81,7 +83,7 @@ void PathState::update_burst_limit(const Request& request, Duration transfer_tim
       excess_delay_ < kProbeSlack + 2 * jitter_;
   if (std::exchange(was_repaired_, is_repaired) && is_repaired) {
     burst_limit_.record_loss(request.send_time, requests_[0].send_time, request.byte_count,
-                             period_);
+                             max_pacing_time_);
   } else {
     burst_limit_.record_delivery();
   }
@@ -91,7 +93,7 @@ void PathState::mark_missing(Request& request) {
   if (!std::exchange(request.is_missing, true) && request.reply_count == 0 &&
       request.truncation_time != RobotTime::max()) {
     burst_limit_.record_loss(request.send_time, requests_[0].send_time, request.byte_count,
-                             period_);
+                             max_pacing_time_);
   }
 }
 
@@ -135,9 +137,12 @@ std::optional<Duration> PathState::record_reply(RobotTime now, std::uint64_t seq
   const double seconds_per_byte = to_seconds(transfer_time) / request->byte_count;
   seconds_per_byte_ =
       std::min(seconds_per_byte, std::midpoint(seconds_per_byte, seconds_per_byte_));
-  update_jitter(schedule.arrival_time_us() +
-                static_cast<std::uint32_t>(std::min(transfer_time, kMaxJitterSpread) / 1us) -
-                static_cast<std::uint32_t>(request->send_time.time_since_epoch() / 1us));
+  const Transfer transfer{
+      schedule.arrival_time_us() -
+          static_cast<std::uint32_t>(request->send_time.time_since_epoch() / 1us),
+      std::min(transfer_time, kMaxJitterSpread)};
+  update_jitter(transfer.transit_time_us + static_cast<std::uint32_t>(transfer.spread / 1us));
+  update_packet_jitter(*request, transfer);
   // Jitter or a slow link would also spread the fragments. Collisions delay them all together.
   if (request->byte_count > kLargeRequestBytes) {
     jitter_ = std::min(jitter_, kProbeSlack + 2 * transfer_time);
@@ -201,6 +206,21 @@ void PathState::update_jitter(std::uint32_t transit_time_us) {
     sample_count_ = std::min(sample_count_ + 1, kMeanSampleCount);
     jitter_ = std::min(
         {jitter_ + (sample - jitter_) / sample_count_, 3 * std::max(-low, high), max_jitter_});
+  }
+}
+
+// Jitter moves a request's last packet far more than its first, which is the earliest of many.
+void PathState::update_packet_jitter(const Request& request, Transfer transfer) {
+  const std::optional<Transfer> previous = std::exchange(
+      transfer_, count_packets(request.byte_count) > 1 ? std::optional(transfer) : std::nullopt);
+  if (previous && transfer_) {
+    const Duration first_change =
+        1us * static_cast<std::int32_t>(transfer.transit_time_us - previous->transit_time_us);
+    const Duration last_change = first_change + transfer.spread - previous->spread;
+    packet_sample_count_ = std::min(packet_sample_count_ + 1, kMeanSampleCount);
+    packet_jitter_ +=
+        (std::chrono::abs(last_change) - std::chrono::abs(first_change) - packet_jitter_) /
+        packet_sample_count_;
   }
 }
 

@@ -27,8 +27,8 @@ class PathState {
   void record_distance(RobotTime now, Duration round_trip);
   // The brain has asked for the end of a request, or for more of it than a repair may send.
   void record_truncation(RobotTime now);
-  // `period` is the time between requests at the nominal rate.
-  void record_request(RobotTime now, const proto::ChunkRequest& message, Duration period);
+  // The request may take up to `max_pacing_time`.
+  void record_request(RobotTime now, const proto::ChunkRequest& message, Duration max_pacing_time);
   // For the first copy of a reply, both return its queueing delay: the round trip less the hold
   // time, the transfer time, the base delay and the mean jitter. Jitter can make it negative.
   std::optional<Duration> record_reply(RobotTime now, std::uint64_t sequence,
@@ -55,6 +55,8 @@ class PathState {
   [[nodiscard]] Duration get_round_trip() const { return round_trip_; }
   // The mean change of the uplink's delay between requests.
   [[nodiscard]] Duration get_jitter() const { return jitter_; }
+  // The part of it that the packets of one request do not share. A queue delays them together.
+  [[nodiscard]] Duration get_packet_jitter() const { return std::min(packet_jitter_, jitter_); }
   [[nodiscard]] bool has_jitter() const { return sample_count_ > 2; }
   // The jitter and the loss rate are means of the full number of requests.
   [[nodiscard]] bool has_all_samples() const;
@@ -85,6 +87,12 @@ class PathState {
     RobotTime truncation_time = RobotTime::max();
   };
 
+  struct Transfer {
+    std::uint32_t transit_time_us;  // Of the first packet, as transit_time_us_.
+    Duration spread;                // From the first packet to the last.
+  };
+
+  void update_packet_jitter(const Request& request, Transfer transfer);
   void record_arrival(std::uint64_t sequence);
   void update_burst_limit(const Request& request, Duration transfer_time);
   void mark_missing(Request& request);
@@ -108,11 +116,14 @@ class PathState {
   Duration excess_delay_{};  // Of the newest round trip over the base delay.
   Duration round_trip_{};
   Duration request_interval_{};
-  Duration period_{};
+  Duration max_pacing_time_{};
   bool is_owner_new_ = false;
   std::optional<std::uint32_t> transit_time_us_;  // On two clocks, modulo 2^32.
   std::array<Duration, 6> changes_{};             // Of transit_time_us_, newest first.
   Duration jitter_{};
+  std::optional<Transfer> transfer_;  // Of the newest answered request, if it was fragmented.
+  Duration packet_jitter_{};
+  int packet_sample_count_ = 0;
   int sample_count_ = 0;
   double seconds_per_byte_ = 0;
   double loss_rate_ = 0.001;

@@ -72,7 +72,11 @@ bool SessionTiming::is_loss_costly(Activity activity, Duration active_period) co
 }
 
 // If the reply itself would be too late to show a loss, a probe confirms the request's arrival.
-Duration SessionTiming::choose_reply_timeout(RobotTime now, bool is_fragmented) const {
+Duration SessionTiming::choose_reply_timeout(RobotTime now, bool is_fragmented,
+                                             bool is_held) const {
+  if (is_held && !link_.is_busy()) {
+    return get_margin() + get_round_trip() / 2;
+  }
   const Duration turnaround = get_turnaround();
   const bool can_confirm = !is_fragmented && now < publisher_.get_coverage_end();
   const Duration confirmation_time = std::max(get_failover_deadline() - now, 2 * get_round_trip());

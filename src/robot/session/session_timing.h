@@ -48,7 +48,9 @@ class SessionTiming {
   [[nodiscard]] bool is_recovery_slow(RobotTime now) const {
     return is_in_fallback(now) && is_route_long();
   }
-  [[nodiscard]] Duration choose_reply_timeout(RobotTime now, bool is_fragmented) const;
+  // The owner replies without a batch if the request `is_held`.
+  [[nodiscard]] Duration choose_reply_timeout(RobotTime now, bool is_fragmented,
+                                              bool is_held) const;
   // The gap before the next chunk allows for a delay that has ended, so a new chunk would precede
   // that one.
   [[nodiscard]] bool is_next_start_outdated(RobotTime now) const;

@@ -44,7 +44,7 @@ class ScriptedLink {
       schedule.set_hold_time_ns(hold_time.count());
       schedule.set_arrival_time_us(
           static_cast<std::uint32_t>((now.time_since_epoch() + clock_offset + uplink_delay) / 1us));
-      const Duration transfer_time = byte_time * static_cast<std::int64_t>(sent_bytes_);
+      const Duration transfer_time = spread + byte_time * static_cast<std::int64_t>(sent_bytes_);
       schedule.set_reassembly_time_us(static_cast<std::uint32_t>(transfer_time / 1us));
       const RobotTime reply_time =
           now + 10ms + uplink_delay + transfer_time + hold_time + downlink_delay;
@@ -110,6 +110,7 @@ class ScriptedLink {
   Activity activity = kActive;
   Duration hold_time = 20ms;
   Duration byte_time{};
+  Duration spread{};  // Between a request's first and last packet, besides their byte_time.
   std::size_t max_frame_bytes = SIZE_MAX;
   // The owner's microsecond counter wraps 40 s after the start.
   Duration clock_offset = 1us * (std::int64_t{1} << 32) - 1h - 40s;
@@ -208,6 +209,33 @@ TEST(LinkControllerTest, JitterInBothDirectionsIsNoCongestion) {
     limited_count += link.has_nominal_demand() ? 0 : 1;
   }
   EXPECT_LT(limited_count, 40);
+}
+
+TEST(LinkControllerTest, JitterOfEachPacketDoesNotDelayTheFullSize) {
+  int reduced_count = 0;
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    ScriptedLink link(20'000, 5000, /*exchange_count=*/0);
+    Random random(seed);
+    for (int index = 0; index < 600; ++index) {
+      std::array<double, 16> delays{};
+      std::ranges::generate(delays, [&] { return random.draw_exponential(1); });
+      const auto [first, last] = std::ranges::minmax(delays);
+      link.spread = scale_duration(10ms, last - first);
+      link.run_exchanges(1, scale_duration(10ms, random.draw_exponential(1)),
+                         scale_duration(10ms, first));
+      reduced_count +=
+          index >= 130 && link.controller.get_observation_budget(kActive) < 19'000 ? 1 : 0;
+    }
+  }
+  EXPECT_LT(reduced_count, 50);
+}
+
+TEST(LinkControllerTest, SinglePausesOfAHostDoNotDelayTheFullSize) {
+  ScriptedLink link(20'000, 5000, /*exchange_count=*/0);
+  for (int index = 0; index < 600; ++index) {
+    link.run_exchanges(1, index % 20 == 19 ? 40ms : 0ms);
+    ASSERT_TRUE(index < 130 || link.controller.get_observation_budget(kActive) == 20'000) << index;
+  }
 }
 
 TEST(LinkControllerTest, TheOwnersClockAndHoldTimeAreNoCongestion) {
