@@ -40,6 +40,8 @@ void write_brain(JsonWriter& writer, const proto::BrainSummary& brain) {
   writer.begin_object()
       .add_number("id", report.brain_id())
       .add_string("state", get_brain_state(brain))
+      .add_string("zone", brain.zone())
+      .add_boolean("joined", report.has_announcement())
       .add_number("robots", report.robot_count())
       .add_number("site_robots", report.site_robot_count())
       .add_number("active_robots", report.active_robot_count())
@@ -56,6 +58,20 @@ void write_brain(JsonWriter& writer, const proto::BrainSummary& brain) {
       .add_number_or_null("required_horizon_ms", report.required_horizon_ms() > 0,
                           report.required_horizon_ms())
       .add_number("hold_time_p99_ms", report.hold_time_p99_ms())
+      .end_object();
+}
+
+void write_zone(JsonWriter& writer, const proto::ZoneStatus& zone) {
+  writer.begin_object()
+      .add_string("name", zone.name())
+      .add_boolean("home", zone.is_home())
+      .add_number("brains", zone.brain_count())
+      .add_number("desired_brains", zone.desired_brain_count())
+      .add_number("capacity_hz", zone.capacity_hz())
+      .add_number("demand_hz", zone.demand_hz())
+      .add_number("site_robots", zone.robot_count())
+      .add_number("site_demand_hz", zone.site_demand_hz())
+      .add_number_or_null("round_trip_ms", zone.round_trip_us() > 0, zone.round_trip_us() / 1e3)
       .end_object();
 }
 
@@ -186,6 +202,10 @@ HttpResponse render_status(const std::string& site_name, double nominal_rate_hz,
   writer.end_array().begin_array("brains");
   for (const proto::BrainSummary& brain : status.brains()) {
     write_brain(writer, brain);
+  }
+  writer.end_array().begin_array("zones");
+  for (const proto::ZoneStatus& zone : status.zones()) {
+    write_zone(writer, zone);
   }
   writer.end_array().begin_array("hours");
   for (const proto::HourCounts& hour : status.hours()) {

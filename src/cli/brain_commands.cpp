@@ -18,6 +18,9 @@ struct RunArguments {
   std::string robot_address;
   std::string peer_address;
   std::string api_address;
+  JoinOptions join;
+  std::string announced_robot_address;
+  std::string announced_peer_address;
 };
 
 Result<> resolve_override(const std::string& address, std::optional<Endpoint>& result) {
@@ -29,6 +32,17 @@ Result<> resolve_override(const std::string& address, std::optional<Endpoint>& r
   return {};
 }
 
+Result<> resolve_announced_address(const std::string& address, std::optional<Endpoint>& result) {
+  RETURN_IF_ERROR(resolve_override(address, result));
+  if (result && (result->port == 0 || is_wildcard(*result))) {
+    return Error{
+        fmt::format("other machines cannot connect to \"{}\"; use the --listen options to "
+                    "listen on a wildcard address",
+                    address)};
+  }
+  return {};
+}
+
 Result<> run_brain(const GlobalOptions& options, RunArguments arguments) {
   BrainOptions& brain = arguments.brain;
   brain.config_path = get_config_path(options);
@@ -36,6 +50,14 @@ Result<> run_brain(const GlobalOptions& options, RunArguments arguments) {
   RETURN_IF_ERROR(resolve_override(arguments.robot_address, brain.robot_listen_endpoint));
   RETURN_IF_ERROR(resolve_override(arguments.peer_address, brain.peer_listen_endpoint));
   RETURN_IF_ERROR(resolve_override(arguments.api_address, brain.api_listen_endpoint));
+  if (!arguments.join.hosts.empty()) {
+    JoinOptions& join = brain.join.emplace(arguments.join);
+    RETURN_IF_ERROR(join.zone.empty() ? Result<>() : validate_name(join.zone));
+    RETURN_IF_ERROR(
+        resolve_announced_address(arguments.announced_robot_address, join.robot_endpoint));
+    RETURN_IF_ERROR(
+        resolve_announced_address(arguments.announced_peer_address, join.peer_endpoint));
+  }
   return run_brain_server(brain);
 }
 
@@ -92,6 +114,32 @@ void add_draining_command(CLI::App& command, const GlobalOptions& options, bool 
   });
 }
 
+void add_join_options(CLI::App& brain, RunArguments& arguments) {
+  JoinOptions& join = arguments.join;
+  CLI::Option* hosts =
+      brain
+          .add_option("--join", join.hosts,
+                      "Run without being listed: the peer address of listed brains, as HOST[:PORT]")
+          ->delimiter(',')
+          ->allow_extra_args(false)
+          ->excludes("--data-directory");
+  brain.add_option("--zone", join.zone, "The zone of a joining brain")->needs(hosts);
+  brain.add_option("--rack", join.rack, "Its rack [0]")
+      ->check(CLI::Range(0U, kMaxListedId))
+      ->needs(hosts);
+  brain.add_option("--workers", join.worker_count, "Its accelerators [1]")
+      ->check(CLI::Range(1U, kMaxWorkerCount))
+      ->needs(hosts);
+  brain
+      .add_option("--robot-address", arguments.announced_robot_address,
+                  "Where robots reach it [its address towards HOST, and a free port]")
+      ->needs(hosts);
+  brain
+      .add_option("--peer-address", arguments.announced_peer_address,
+                  "Where brains reach it [likewise]")
+      ->needs(hosts);
+}
+
 }  // namespace
 
 void add_brain_commands(CLI::App& app, const GlobalOptions& options) {
@@ -105,9 +153,13 @@ void add_brain_commands(CLI::App& app, const GlobalOptions& options) {
   brain.add_option("--listen-robot", arguments->robot_address, "In place of robot_address");
   brain.add_option("--listen-peer", arguments->peer_address, "In place of peer_address");
   brain.add_option("--listen-api", arguments->api_address, "In place of api_address");
+  add_join_options(brain, *arguments);
   set_action(brain, [&options, arguments, id] {
-    if (id->empty() || arguments->data_directory.empty()) {
-      throw CLI::RequiredError("To run a brain, each of --id and --data-directory");
+    if (arguments->join.hosts.empty() && (id->empty() || arguments->data_directory.empty())) {
+      throw CLI::RequiredError("To run a brain without --join, each of --id and --data-directory");
+    }
+    if (!id->empty()) {
+      arguments->join.brain_id = arguments->brain.brain_id;
     }
     return run_brain(options, *arguments);
   });

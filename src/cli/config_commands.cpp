@@ -48,7 +48,7 @@ std::vector<std::string> collect_warnings(const ClusterConfig& cluster) {
 }
 
 Result<> run_check(const GlobalOptions& options) {
-  const auto config = load_server_config(get_config_path(options));
+  const auto config = load_server_config({get_config_path(options)});
   RETURN_IF_ERROR(config);
   const ConfigFile& file = config->file;
   const std::filesystem::path directory = file.get_secrets_directory();

@@ -180,19 +180,13 @@ Result<OpenpiServer> parse_server(const std::string& url) {
   return server;
 }
 
-std::vector<OpenpiServer> read_servers(const TomlTable& table, const BrainConfig& brain) {
-  const std::vector<std::string> urls = table.get_strings("openpi_servers");
-  if (urls.size() != brain.worker_count) {
-    table.report_error("openpi_servers",
-                       fmt::format("expected one URL for each of workers={}, found {}",
-                                   brain.worker_count, urls.size()));
-  }
+std::vector<OpenpiServer> read_servers(const TomlTable& table, std::string_view key) {
   std::vector<OpenpiServer> servers;
-  for (const std::string& url : urls) {
+  for (const std::string& url : table.get_strings(key)) {
     if (const Result<OpenpiServer> server = parse_server(url)) {
       servers.push_back(*server);
     } else {
-      table.report_error("openpi_servers", server.error().message);
+      table.report_error(key, server.error().message);
     }
   }
   return servers;
@@ -223,10 +217,16 @@ OpenpiSettings read_openpi(const TomlTable& root, const std::filesystem::path& d
       table.get_duration("warm_up_timeout_s", settings.warm_up_timeout, 0.1, 86'400);
   settings.api_key_path = read_optional_path(table, "api_key_file", directory);
   settings.ca_path = read_optional_path(table, "ca_file", directory);
+  settings.joining_servers = read_servers(table, "joining_servers");
   for (const TomlTable& brain_table : root.get_tables("brains")) {
     const BrainId id{brain_table.get_integer("id", 0U, 0, UINT32_MAX)};
     if (const BrainConfig* brain = cluster.find_brain(id)) {
-      settings.servers[id] = read_servers(brain_table, *brain);
+      const auto& servers = settings.servers[id] = read_servers(brain_table, "openpi_servers");
+      if (servers.size() != brain->worker_count) {
+        brain_table.report_error("openpi_servers",
+                                 fmt::format("expected one URL for each of workers={}, found {}",
+                                             brain->worker_count, servers.size()));
+      }
     }
   }
   return settings;

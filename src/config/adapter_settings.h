@@ -76,6 +76,7 @@ struct OpenpiSettings {
   std::filesystem::path api_key_path;                    // Empty for no key.
   std::filesystem::path ca_path;                         // Empty for the system's authorities.
   std::map<BrainId, std::vector<OpenpiServer>> servers;  // One per worker.
+  std::vector<OpenpiServer> joining_servers;             // Those of a brain that joins.
   bool operator==(const OpenpiSettings&) const = default;
 };
 

@@ -15,6 +15,8 @@
 // The configuration file of docs/configuration.md.
 namespace fleetbrain {
 
+inline constexpr std::uint32_t kMaxListedId = 1'000'000;  // Of a brain, rack or site in the file.
+
 // The settings that only the server process reads.
 struct ServerSettings {
   // As written in the file; see ConfigFile::get_secrets_directory.
@@ -48,6 +50,10 @@ Result<ConfigFile> parse_config_file(std::string_view text, const std::filesyste
 // Leaves the brains' host names unresolved, and so does not block.
 Result<ConfigFile> parse_unresolved_config_file(std::string_view text,
                                                 const std::filesystem::path& path);
+
+// For a brain that joins, whose file needs no [[brains]] table. Does not block either.
+Result<ConfigFile> parse_joining_config_file(std::string_view text,
+                                             const std::filesystem::path& path);
 
 // Checks the name of a site or a token. A valid name needs no escaping in a URL or a metric label.
 Result<> validate_name(std::string_view name);

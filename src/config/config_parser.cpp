@@ -18,7 +18,6 @@
 namespace fleetbrain {
 namespace {
 
-constexpr std::int64_t kMaxId = 1'000'000;
 constexpr std::size_t kMaxReplicaCount = 9;
 
 template <typename Value>
@@ -118,8 +117,7 @@ Endpoint read_ip_address(const TomlTable& table, std::string_view key) {
     table.report_error(key, endpoint.error().message);
     return {};
   }
-  if (endpoint->port == 0 || endpoint->address == Endpoint{}.address ||
-      endpoint->address == make_ipv4_endpoint(0, 0).address) {
+  if (endpoint->port == 0 || is_wildcard(*endpoint)) {
     table.report_error(key, fmt::format("other machines cannot connect to \"{}\"; use the --listen "
                                         "options to listen on a wildcard address",
                                         text));
@@ -141,8 +139,8 @@ void read_brains(const TomlTable& root, ClusterConfig& cluster) {
   for (const TomlTable& table : root.get_tables("brains")) {
     table.require_keys({"id", "robot_address", "peer_address", "api_address"});
     BrainConfig& brain = cluster.brains.emplace_back(
-        BrainConfig{.id = BrainId{table.get_integer("id", 0U, 0, kMaxId)},
-                    .rack = table.get_integer("rack", 0U, 0, kMaxId),
+        BrainConfig{.id = BrainId{table.get_integer("id", 0U, 0, kMaxListedId)},
+                    .rack = table.get_integer("rack", 0U, 0, kMaxListedId),
                     .worker_count = table.get_integer("workers", 1U, 1, kMaxWorkerCount),
                     .zone = read_zone(table, "zone")});
     for (const BrainAddressField& field : kBrainAddressFields) {
@@ -155,9 +153,6 @@ void read_brains(const TomlTable& root, ClusterConfig& cluster) {
                      field.key);
     }
     require_unique(ids, brain.id, table, "id");
-  }
-  if (cluster.brains.empty()) {
-    root.report_error("brains", "required key is missing");
   }
   std::ranges::sort(cluster.brains, {}, &BrainConfig::id);
 }
@@ -174,7 +169,7 @@ std::uint64_t read_group_id(const TomlTable& table) {
 
 std::vector<BrainId> read_replicas(const TomlTable& table, const ClusterConfig& cluster) {
   std::vector<BrainId> replicas;
-  for (const std::int64_t value : table.get_integers("replicas", 0, kMaxId)) {
+  for (const std::int64_t value : table.get_integers("replicas", 0, kMaxListedId)) {
     const BrainId id{static_cast<std::uint32_t>(value)};
     if (cluster.find_brain(id) == nullptr) {
       table.report_error("replicas", fmt::format("no [[brains]] table has id={}", value));
@@ -216,7 +211,7 @@ void read_sites(const TomlTable& root, ClusterConfig& cluster) {
   for (const TomlTable& table : root.get_tables("sites")) {
     table.require_keys({"id", "name", "group_id", "replicas"});
     SiteConfig& site = cluster.sites.emplace_back(SiteConfig{
-        .id = SiteId{table.get_integer("id", 0U, 0, kMaxId)},
+        .id = SiteId{table.get_integer("id", 0U, 0, kMaxListedId)},
         .name = table.get_string("name"),
         .group_id = read_group_id(table),
         .replicas = read_replicas(table, cluster),
@@ -231,7 +226,7 @@ void read_sites(const TomlTable& root, ClusterConfig& cluster) {
   }
 }
 
-void read_config(const TomlTable& root, ConfigFile& config) {
+void read_config(const TomlTable& root, bool requires_brains, ConfigFile& config) {
   static_cast<void>(root.get_integer("format_version", kConfigFormatVersion, kConfigFormatVersion,
                                      kConfigFormatVersion));
   read_server(root.get_table("server"), config.server);
@@ -243,8 +238,20 @@ void read_config(const TomlTable& root, ConfigFile& config) {
       root.get_table("scaling").get_duration("start_delay_s", scaling.start_delay, 0, 3600);
   read_policy(root.get_table("policy"), config.cluster.policy);
   read_brains(root, config.cluster);
+  if (requires_brains && config.cluster.brains.empty()) {
+    root.report_error("brains", "required key is missing");
+  }
   read_sites(root, config.cluster);
   config.adapter = read_adapter_settings(root, config.path.parent_path(), config.cluster);
+}
+
+Result<ConfigFile> parse_config_text(std::string_view text, const std::filesystem::path& path,
+                                     bool requires_brains) {
+  ConfigFile config{.path = path, .digest = compute_text_digest(text)};
+  RETURN_IF_ERROR(parse_toml(text, path.string(), [&](const TomlTable& root) {
+    read_config(root, requires_brains, config);
+  }));
+  return config;
 }
 
 }  // namespace
@@ -272,10 +279,12 @@ Result<ConfigFile> parse_config_file(std::string_view text, const std::filesyste
 
 Result<ConfigFile> parse_unresolved_config_file(std::string_view text,
                                                 const std::filesystem::path& path) {
-  ConfigFile config{.path = path, .digest = compute_text_digest(text)};
-  RETURN_IF_ERROR(
-      parse_toml(text, path.string(), [&](const TomlTable& root) { read_config(root, config); }));
-  return config;
+  return parse_config_text(text, path, /*requires_brains=*/true);
+}
+
+Result<ConfigFile> parse_joining_config_file(std::string_view text,
+                                             const std::filesystem::path& path) {
+  return parse_config_text(text, path, /*requires_brains=*/false);
 }
 
 }  // namespace fleetbrain

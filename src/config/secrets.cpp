@@ -76,8 +76,14 @@ Result<SecretKey> load_cluster_secret(const std::filesystem::path& directory) {
 }
 
 Result<std::vector<ApiToken>> load_api_tokens(const std::filesystem::path& directory) {
+  const auto text = read_file(directory / kTokensFileName, kMaxTomlFileBytes);
+  RETURN_IF_ERROR(text);
+  return parse_api_tokens(*text, (directory / kTokensFileName).string());
+}
+
+Result<std::vector<ApiToken>> parse_api_tokens(std::string_view text, std::string_view file_name) {
   std::vector<ApiToken> tokens;
-  RETURN_IF_ERROR(parse_toml_file(directory / kTokensFileName, [&](const TomlTable& root) {
+  RETURN_IF_ERROR(parse_toml(text, file_name, [&](const TomlTable& root) {
     static_cast<void>(root.get_integer("format_version", 1, 1, 2));
     for (const TomlTable& table : root.get_tables("tokens")) {
       tokens.push_back(read_token(table));
@@ -99,8 +105,7 @@ std::string render_token_limits(const ApiToken& token) {
   return text;
 }
 
-Result<> save_api_tokens(const std::filesystem::path& directory,
-                         const std::vector<ApiToken>& tokens) {
+std::string render_api_tokens(const std::vector<ApiToken>& tokens) {
   // Brains of earlier releases can read the file unless a token needs version 2.
   const bool needs_version_2 = std::ranges::any_of(tokens, [](const ApiToken& token) {
     return token.role == ApiRole::kMetrics || !render_token_limits(token).empty();
@@ -114,6 +119,12 @@ Result<> save_api_tokens(const std::filesystem::path& directory,
                         format_key(token.hash));
     text += render_token_limits(token);
   }
+  return text;
+}
+
+Result<> save_api_tokens(const std::filesystem::path& directory,
+                         const std::vector<ApiToken>& tokens) {
+  const std::string text = render_api_tokens(tokens);
   const std::filesystem::path path = directory / kTokensFileName;
   return std::filesystem::exists(path) ? update_file(path, text)
                                        : replace_file(path, text, kSecretFileMode);

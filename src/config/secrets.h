@@ -31,6 +31,9 @@ Result<SecretKey> load_cluster_secret(const std::filesystem::path& directory);
 Result<std::string> read_secret_file(const std::filesystem::path& path);
 
 Result<std::vector<ApiToken>> load_api_tokens(const std::filesystem::path& directory);
+// Both convert between tokens and the text of tokens.toml. `file_name` is for messages.
+Result<std::vector<ApiToken>> parse_api_tokens(std::string_view text, std::string_view file_name);
+std::string render_api_tokens(const std::vector<ApiToken>& tokens);
 Result<> save_api_tokens(const std::filesystem::path& directory,
                          const std::vector<ApiToken>& tokens);
 // Returns the TOML lines for the token's sites and expiry, which are empty if it has neither.

@@ -39,14 +39,19 @@ constexpr Duration kStoreReopenTimeout = 2s;
 // `loop_`.
 class BrainServer {
  public:
-  BrainServer(BrainOptions options, ServerConfig config, const PinnedDirectory& data_directory)
+  // `data_directory` is nullptr for a joined brain.
+  BrainServer(BrainOptions options, ConfigSource source, ServerConfig config,
+              const PinnedDirectory* data_directory)
       : options_(std::move(options)),
+        source_(std::move(source)),
         data_directory_(data_directory),
         config_(std::move(config)),
         cluster_(std::make_shared<const ClusterConfig>(config_.file.cluster)),
-        ledger_(loop_, cluster_, config_.file.server.peer_timeout, options_.brain_id,
-                config_.cluster_secrets, data_directory.get_pinned_path(),
-                config_.file.get_secrets_directory()),
+        ledger_(
+            loop_, cluster_, config_.file.server.peer_timeout, options_.brain_id,
+            config_.cluster_secrets,
+            data_directory != nullptr ? data_directory->get_pinned_path() : std::filesystem::path(),
+            config_.file.get_secrets_directory()),
         api_(cluster_, config_.tokens, ledger_),
         http_(loop_, config_.file.server.api,
               [this](BrainTime now, const HttpRequest& request, const HttpCallback& callback) {
@@ -56,7 +61,7 @@ class BrainServer {
   ~BrainServer() { api_threads_.stop_threads(); }
 
   Result<> run_server() {
-    const BrainConfig& brain = *cluster_->find_brain(options_.brain_id);
+    const BrainConfig brain = *cluster_->find_brain(options_.brain_id);
     api_endpoint_ = options_.api_listen_endpoint.value_or(brain.api_endpoint);
     RETURN_IF_ERROR(load_certificate(config_.file));
     RETURN_IF_ERROR(
@@ -68,11 +73,24 @@ class BrainServer {
     wait_for_signal();
     log_version_mismatches(read_brain_clock());
     refresh_names(read_brain_clock());
-    watch_data_directory(read_brain_clock());
+    if (source_.joined) {
+      poller_.emplace(loop_, config_, [this](proto::ClusterDescription description) {
+        source_.joined->description = std::move(description);
+        reloader_.request_reload();
+      });
+    } else {
+      watch_data_directory(read_brain_clock());
+      ledger_.set_query_handler([this](std::string_view request) {
+        if (!description_) {
+          description_ = describe_cluster(config_);
+        }
+        return answer_cluster_query(*description_, request);
+      });
+    }
     log_event(LogLevel::kInfo, "started",
               {{"brain_id", options_.brain_id.value},
                {"version", FLEETBRAIN_VERSION},
-               {"api_address", format_endpoint(api_endpoint_)}});
+               {"api_address", format_endpoint(http_.get_endpoint())}});
     loop_.run();
     log_event(LogLevel::kInfo, "stopped");
     watchdog_.record_stop(exit_result_ ? EXIT_SUCCESS : EXIT_FAILURE);
@@ -94,10 +112,14 @@ class BrainServer {
     if (!brain.robot_name.empty()) {
       ledger_.announce_robot_endpoint((*socket)->get_endpoint());
     }
+    if (source_.joined) {
+      announce_endpoints((*socket)->get_endpoint());
+    }
     ChunkServiceOptions options{cluster_, brain.id, config_.cluster_secrets, *std::move(socket)};
     std::vector<std::filesystem::path> hidden_directories;
     if (options_.isolates_policy) {
       hidden_directories = {config_.file.get_secrets_directory(), options_.data_directory};
+      std::erase(hidden_directories, std::filesystem::path());
     }
     for (std::size_t index = 0; index < brain.worker_count; ++index) {
       auto policy = create_policy(config_.file, brain.id, index, hidden_directories);
@@ -114,6 +136,25 @@ class BrainServer {
     });
     drain_.emplace(loop_, *chunks_, ledger_, http_);
     return {};
+  }
+
+  // A joined brain's ports are known only once its sockets are bound.
+  void announce_endpoints(const Endpoint& robot_listen_endpoint) {
+    const auto select_endpoint = [](const Endpoint& local, const Endpoint& bound) {
+      return Endpoint{is_wildcard(bound) ? local.address : bound.address, bound.port};
+    };
+    BrainConfig& brain = source_.joined->brain;
+    brain.robot_endpoint = options_.join->robot_endpoint.value_or(
+        select_endpoint(brain.robot_endpoint, robot_listen_endpoint));
+    brain.peer_endpoint = options_.join->peer_endpoint.value_or(
+        select_endpoint(brain.peer_endpoint, ledger_.get_receiver().get_endpoint()));
+    config_.file.cluster.joined_brain = brain;
+    cluster_ = std::make_shared<const ClusterConfig>(config_.file.cluster);
+    ledger_.update_config(cluster_, config_.file.server.peer_timeout);
+    log_event(LogLevel::kInfo, "joined",
+              {{"zone", brain.zone},
+               {"robot_address", format_endpoint(brain.robot_endpoint)},
+               {"peer_address", format_endpoint(brain.peer_endpoint)}});
   }
 
   void add_routes() {
@@ -212,7 +253,7 @@ class BrainServer {
 
   // The next start locks and opens the directory that the path names by then.
   void watch_data_directory(BrainTime now) {
-    exit_result_ = data_directory_.check_original_path();
+    exit_result_ = data_directory_->check_original_path();
     if (const Result<> result = ledger_.get_disk().check_store_directories()) {
       store_reopen_deadline_ = now + kStoreReopenTimeout;
     } else if (exit_result_ && now >= store_reopen_deadline_) {
@@ -247,6 +288,7 @@ class BrainServer {
     RETURN_IF_ERROR(load_certificate(config.file));
     inherit_endpoints(*cluster_, config.file.cluster);
     config_ = std::move(config);
+    description_.reset();
     names_ = NameRefresher(list_brain_names(config_.file.cluster));
     publish_config();
     return {};
@@ -265,7 +307,8 @@ class BrainServer {
   }
 
   BrainOptions options_;
-  const PinnedDirectory& data_directory_;
+  ConfigSource source_;
+  const PinnedDirectory* data_directory_;
   Result<> exit_result_;
   ServerConfig config_;
   std::shared_ptr<const ClusterConfig> cluster_;
@@ -287,15 +330,51 @@ class BrainServer {
   LedgerService ledger_;
   ApiHandler api_;
   HttpServer http_;
-  ConfigReloader reloader_{loop_, options_.config_path,
-                           std::bind_front(&BrainServer::apply_config, this)};
+  ConfigReloader reloader_{loop_, source_, std::bind_front(&BrainServer::apply_config, this)};
   RobotCallForwarder robot_calls_{loop_, ledger_,
                                   [this](std::uint64_t id, proto::LedgerResponse response) {
                                     chunks_->post_ledger_response(id, std::move(response));
                                   }};
+  std::optional<proto::ClusterDescription> description_;  // Rendered on the first query.
+  std::optional<ClusterPoller> poller_;
   std::optional<DrainController> drain_;
   std::optional<ChunkService> chunks_;  // Last, so that its threads stop first.
 };
+
+Result<> serve_brain(const BrainOptions& options, const ConfigSource& source, ServerConfig config,
+                     const PinnedDirectory* data_directory) {
+  Result<> result;
+  try {
+    result = BrainServer(options, source, std::move(config), data_directory).run_server();
+  } catch (const std::system_error& error) {
+    // RocksDB throws if it cannot start a thread, and its state is then unfit for a normal exit.
+    exit_after_failed_start(error.what());
+  }
+  if (!flush_log() && !result) {
+    std::_Exit(EXIT_FAILURE);  // Printing the error would block.
+  }
+  return result;
+}
+
+Result<> run_joined_brain(BrainOptions options) {
+  auto joined = join_cluster(options.config_path, *options.join);
+  RETURN_IF_ERROR(joined);
+  BrainConfig& brain = joined->brain;
+  options.brain_id = brain.id;
+  brain.robot_endpoint = options.join->robot_endpoint.value_or(brain.robot_endpoint);
+  brain.peer_endpoint = options.join->peer_endpoint.value_or(brain.peer_endpoint);
+  const ConfigSource source{options.config_path, *joined};
+  auto config = load_server_config(source);
+  RETURN_IF_ERROR(config);
+  set_log_level(config->file.server.log_level);
+  const ClusterConfig& cluster = config->file.cluster;
+  if (std::ranges::none_of(cluster.sites, [&](const SiteConfig& site) {
+        return cluster.is_zone_allowed(site, brain.zone);
+      })) {
+    return Error{fmt::format("cannot join: no site may use zone=\"{}\"", brain.zone)};
+  }
+  return serve_brain(options, source, *std::move(config), /*data_directory=*/nullptr);
+}
 
 }  // namespace
 
@@ -303,7 +382,11 @@ Result<> run_brain_server(const BrainOptions& options) {
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGHUP, SIG_IGN);
   raise_open_file_limit();  // A site's leader accepts a connection from each brain and API client.
-  auto config = load_server_config(options.config_path);
+  if (options.join) {
+    return run_joined_brain(options);
+  }
+  const ConfigSource source{options.config_path};
+  auto config = load_server_config(source);
   RETURN_IF_ERROR(config);
   if (config->file.cluster.find_brain(options.brain_id) == nullptr) {
     return Error{fmt::format("{}: no [[brains]] table has id={}", options.config_path.string(),
@@ -314,17 +397,7 @@ Result<> run_brain_server(const BrainOptions& options) {
   set_log_level(config->file.server.log_level);
   const auto lock = lock_data_directory(options.data_directory, options.brain_id);
   RETURN_IF_ERROR(lock);
-  Result<> result;
-  try {
-    result = BrainServer(options, *std::move(config), *lock).run_server();
-  } catch (const std::system_error& error) {
-    // RocksDB throws if it cannot start a thread, and its state is then unfit for a normal exit.
-    exit_after_failed_start(error.what());
-  }
-  if (!flush_log() && !result) {
-    std::_Exit(EXIT_FAILURE);  // Printing the error would block.
-  }
-  return result;
+  return serve_brain(options, source, *std::move(config), &*lock);
 }
 
 }  // namespace fleetbrain

@@ -6,6 +6,7 @@
 
 #include "fleetbrain/identifiers.h"
 #include "fleetbrain/result.h"
+#include "server/cluster_join.h"
 #include "support/common/endpoint.h"
 
 namespace fleetbrain {
@@ -14,7 +15,8 @@ struct BrainOptions {
   std::filesystem::path config_path;
   BrainId brain_id;
   std::filesystem::path data_directory;
-  bool isolates_policy = false;  // Hides the secrets and the data from a policy's processes.
+  std::optional<JoinOptions> join;  // Replaces brain_id and data_directory.
+  bool isolates_policy = false;     // Hides the secrets and the data from a policy's processes.
   // Each replaces the configured address as the one to listen on.
   std::optional<Endpoint> robot_listen_endpoint;
   std::optional<Endpoint> peer_listen_endpoint;

@@ -10,9 +10,9 @@
 
 namespace fleetbrain {
 
-ConfigReloader::ConfigReloader(EventLoop& loop, std::filesystem::path config_path,
+ConfigReloader::ConfigReloader(EventLoop& loop, const ConfigSource& source,
                                std::function<Result<>(ServerConfig config)> apply_config)
-    : loop_(loop), config_path_(std::move(config_path)), apply_config_(std::move(apply_config)) {}
+    : loop_(loop), source_(source), apply_config_(std::move(apply_config)) {}
 
 ConfigReloader::~ConfigReloader() {
   const std::lock_guard lock(lifetime_->mutex);
@@ -37,26 +37,25 @@ void ConfigReloader::start_reload() {
     boost::asio::post(
         loop_, [this, config = std::move(result)]() mutable { finish_reload(std::move(config)); });
   };
-  Result<std::thread> thread =
-      create_thread([post_result, lifetime = lifetime_, path = config_path_] {
-        // The exit of the process destroys static tables and shuts down libraries, so only the two
-        // calls that can block run without the lock.
-        const auto text = read_file(path, kMaxTomlFileBytes);
-        std::unique_lock lock(lifetime->mutex);
-        if (lifetime->has_ended) {
-          return;
-        }
-        Result<ConfigFile> file = text ? parse_unresolved_config_file(*text, path) : text.error();
-        if (file) {
-          lock.unlock();
-          const ResolvedNames names = resolve_names(list_brain_names(file->cluster));
-          lock.lock();
-          apply_resolved_names(names, file->cluster);
-        }
-        if (!lifetime->has_ended) {
-          post_result(add_server_secrets(std::move(file)));
-        }
-      });
+  Result<std::thread> thread = create_thread([post_result, lifetime = lifetime_, source = source_] {
+    // The exit of the process destroys static tables and shuts down libraries, so only the two
+    // calls that can block run without the lock.
+    const auto text = read_file(source.path, kMaxTomlFileBytes);
+    std::unique_lock lock(lifetime->mutex);
+    if (lifetime->has_ended) {
+      return;
+    }
+    Result<ConfigFile> file = text ? parse_server_file(*text, source) : text.error();
+    if (file) {
+      lock.unlock();
+      const ResolvedNames names = resolve_names(list_brain_names(file->cluster));
+      lock.lock();
+      apply_resolved_names(names, file->cluster);
+    }
+    if (!lifetime->has_ended) {
+      post_result(add_server_secrets(std::move(file), source));
+    }
+  });
   if (thread) {
     thread->detach();
   } else {

@@ -18,7 +18,8 @@ class ConfigReloader {
  public:
   using Callback = std::function<void(const Result<>& result)>;
 
-  ConfigReloader(EventLoop& loop, std::filesystem::path config_path,
+  // Each reload copies `source`, which must outlive the reloader.
+  ConfigReloader(EventLoop& loop, const ConfigSource& source,
                  std::function<Result<>(ServerConfig config)> apply_config);
   ~ConfigReloader();
 
@@ -38,7 +39,7 @@ class ConfigReloader {
   void finish_reload(Result<ServerConfig> config);
 
   EventLoop& loop_;
-  std::filesystem::path config_path_;
+  const ConfigSource& source_;
   std::function<Result<>(ServerConfig config)> apply_config_;
   bool is_reloading_ = false;
   bool is_requested_ = false;

@@ -97,6 +97,11 @@ void LedgerService::send_peer_message(BrainId receiver_id, proto::PeerMessage me
   if (const std::string_view address = get_robot_listen_address(brain_id_); !address.empty()) {
     message.set_robot_listen_address(address.data(), address.size());
   }
+  if (const std::optional<BrainConfig>& brain = config_->joined_brain) {
+    message.set_peer_address(brain->peer_endpoint.address.data(),
+                             brain->peer_endpoint.address.size());
+    message.set_peer_port(brain->peer_endpoint.port);
+  }
   message.SerializeToString(&message_buffer_);
   sender_.send_message(receiver_id, message_buffer_);
 }
@@ -218,6 +223,16 @@ void LedgerService::handle_peer_message(BrainId sender_id, std::string_view byte
   }
   if (!message.robot_listen_address().empty()) {
     robot_listen_addresses_[sender_id] = message.robot_listen_address();
+  }
+  if (Endpoint endpoint{.port = static_cast<std::uint16_t>(message.peer_port())};
+      message.peer_address().size() == endpoint.address.size()) {
+    std::ranges::copy(message.peer_address(), endpoint.address.begin());
+    sender_.record_joined_peer(now, sender_id, endpoint);
+  }
+  // A joined brain has no disk, so it must not take the role of a former member with its id.
+  if (config_->joined_brain &&
+      std::ranges::any_of(message.items(), &proto::PeerItem::has_raft_message)) {
+    return;
   }
   if (message.has_probe_time_ns()) {
     proto::PeerMessage echo = make_empty_peer_message();

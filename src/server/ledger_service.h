@@ -16,7 +16,8 @@
 
 namespace fleetbrain {
 
-// Drives a LedgerNode with an event loop, the peer connections and a RocksDB data directory.
+// Drives a LedgerNode with an event loop, the peer connections and a RocksDB data directory. The
+// data directory of a joined brain is empty.
 class LedgerService final : public LedgerClient, private LedgerEnvironment {
  public:
   using PromptHandler = std::function<void(const proto::LedgerResponse&)>;
@@ -39,6 +40,9 @@ class LedgerService final : public LedgerClient, private LedgerEnvironment {
   void announce_robot_endpoint(const Endpoint& endpoint);
   // The last address that `brain_id`, which may be this brain, has announced, or an empty string.
   [[nodiscard]] std::string_view get_robot_listen_address(BrainId brain_id) const;
+  void set_query_handler(PeerReceiver::QueryHandler handler) {
+    receiver_.set_query_handler(std::move(handler));
+  }
   void set_prompt_handler(PromptHandler handler) { handle_prompt_ = std::move(handler); }
 
   [[nodiscard]] const LedgerNode& get_node() const { return node_; }

@@ -155,7 +155,25 @@ void add_link_metrics(const proto::AccessPointLink& link, const Labels& labels, 
                   link.active_size_fraction(), labels);
 }
 
+void add_zone_metrics(const proto::ZoneStatus& zone, const Labels& labels, MetricList& list) {
+  list.add_metric("fleetbrain_site_zone_desired_brains",
+                  "Joining brains that the site needs in the zone; sum it over the sites.",
+                  zone.desired_brain_count(), labels);
+  list.add_metric("fleetbrain_site_zone_brains", "Brains of the zone that can serve the site.",
+                  zone.brain_count(), labels);
+  list.add_metric("fleetbrain_site_zone_capacity_hertz", "Capacity of those brains.",
+                  zone.capacity_hz(), labels);
+  list.add_metric("fleetbrain_site_zone_demand_hertz", "The site's demand in the zone.",
+                  zone.site_demand_hz(), labels);
+  list.add_metric("fleetbrain_site_zone_round_trip_seconds",
+                  "From the zone to the site's leader; 0 for the home zone.",
+                  zone.round_trip_us() / 1e6, labels);
+}
+
 void add_site_metrics(const proto::SiteStatus& site, const std::string& name, MetricList& list) {
+  for (const proto::ZoneStatus& zone : site.zones()) {
+    add_zone_metrics(zone, {{"site", name}, {"zone", zone.name()}}, list);
+  }
   int saturated_count = 0;
   for (const proto::AccessPointStatus& access_point : site.access_points()) {
     saturated_count +=

@@ -35,7 +35,7 @@ RecordDirectories::~RecordDirectories() {
 
 Result<> RecordDirectories::read_records(const Operation& read) const {
   RETURN_IF_ERROR(read(secrets_directory_));
-  const Result<> result = read(data_directory_);
+  const Result<> result = data_directory_.empty() ? Result<>() : read(data_directory_);
   return result ? result : Error{resolve_pinned_paths(result.error().message)};
 }
 
@@ -54,6 +54,9 @@ void RecordDirectories::post_write(std::string site_label, Operation write) {
 }
 
 Result<> RecordDirectories::try_write(const Operation& write) const {
+  if (data_directory_.empty()) {
+    return {};  // A joined brain stores nothing.
+  }
   std::ignore = write(secrets_directory_);  // The secrets may be mounted read-only.
   return write(data_directory_);
 }

@@ -9,24 +9,90 @@
 #include "policy/simulated/toy_arm.h"
 #include "server/policy_factory.h"
 #include "support/common/check.h"
+#include "support/common/file.h"
+#include "support/toml/toml_reader.h"
 
 namespace fleetbrain {
+namespace {
 
-Result<ServerConfig> load_server_config(const std::filesystem::path& config_path) {
-  return add_server_secrets(load_config_file(config_path));
+Result<> check_same_joints(const std::vector<JointSpecification>& joints,
+                           const std::vector<JointSpecification>& cluster_joints) {
+  const auto [joint, cluster_joint] = std::ranges::mismatch(joints, cluster_joints);
+  if (joint == joints.end() && cluster_joint == cluster_joints.end()) {
+    return {};
+  }
+  return Error{fmt::format(
+      "cannot join: the {} [[policy.joints]] of this brain differ from the cluster's {}, first at "
+      "joint {}",
+      joints.size(), cluster_joints.size(),
+      quote_toml_string(joint != joints.end() ? joint->name : cluster_joint->name))};
 }
 
-Result<ServerConfig> add_server_secrets(Result<ConfigFile> file) {
+// Replaces all of file.cluster but its policy.
+Result<> apply_description(const JoinedCluster& joined, ConfigFile& file) {
+  auto described =
+      parse_unresolved_config_file(joined.description.config_text(), "the cluster's configuration");
+  RETURN_IF_ERROR(described);
+  ClusterConfig& cluster = described->cluster;
+  const BrainConfig& brain = joined.brain;
+  RETURN_IF_ERROR(check_same_joints(file.cluster.policy.joints, cluster.policy.joints));
+  if (file.adapter.kind == PolicyKind::kSimulated && !joined.description.is_policy_simulated()) {
+    return Error{R"(cannot join: policy.kind is "simulated", and the cluster's is not)"};
+  }
+  if (cluster.find_brain(brain.id) != nullptr) {
+    return Error{fmt::format("cannot join with id={}: a [[brains]] table has it", brain.id.value)};
+  }
+  if (file.adapter.kind == PolicyKind::kOpenpi) {
+    const auto& servers = file.adapter.openpi.servers[brain.id] =
+        file.adapter.openpi.joining_servers;
+    if (servers.size() != brain.worker_count) {
+      return Error{fmt::format(
+          "policy.openpi.joining_servers: expected one URL for each of {} workers, found {}",
+          brain.worker_count, servers.size())};
+    }
+  }
+  cluster.policy = file.cluster.policy;
+  cluster.joined_brain = brain;
+  file.cluster = std::move(cluster);
+  return {};
+}
+
+}  // namespace
+
+Result<ServerConfig> load_server_config(const ConfigSource& source) {
+  const auto text = read_file(source.path, kMaxTomlFileBytes);
+  RETURN_IF_ERROR(text);
+  Result<ConfigFile> file = parse_server_file(*text, source);
+  RETURN_IF_ERROR(file);
+  apply_resolved_names(resolve_names(list_brain_names(file->cluster)), file->cluster);
+  return add_server_secrets(std::move(file), source);
+}
+
+Result<ConfigFile> parse_server_file(std::string_view text, const ConfigSource& source) {
+  Result<ConfigFile> file = source.joined ? parse_joining_config_file(text, source.path)
+                                          : parse_unresolved_config_file(text, source.path);
+  RETURN_IF_ERROR(file);
+  if (file->cluster.policy.joints.empty()) {
+    file->cluster.policy.joints = toy_arm::get_joints();
+  }
+  if (source.joined) {
+    RETURN_IF_ERROR(apply_description(*source.joined, *file));
+  }
+  return file;
+}
+
+Result<ServerConfig> add_server_secrets(Result<ConfigFile> file, const ConfigSource& source) {
   RETURN_IF_ERROR(file);
   const auto cluster_secrets = load_cluster_secrets(file->get_secrets_directory());
   RETURN_IF_ERROR(cluster_secrets);
-  const auto tokens = load_api_tokens(file->get_secrets_directory());
+  const auto tokens = source.joined ? parse_api_tokens(source.joined->description.tokens_text(),
+                                                       "the cluster's tokens")
+                                    : load_api_tokens(file->get_secrets_directory());
   RETURN_IF_ERROR(tokens);
 
   ServerConfig config{*std::move(file), *cluster_secrets};
-  if (config.file.cluster.policy.joints.empty()) {
-    config.file.cluster.policy.joints = toy_arm::get_joints();
-  }
+  config.tokens_text = render_api_tokens(*tokens);
+  config.description_digest = source.joined ? source.joined->description.digest() : "";
   config.tokens = TokenSet(*tokens);
   config.digests = compute_file_digests(config.file, &*tokens);
   config.digests.emplace(kClusterSecretFileName, compute_secrets_digest(*cluster_secrets));

@@ -6,6 +6,7 @@
 #include "api/token_set.h"
 #include "config/config_file.h"
 #include "config/file_digests.h"
+#include "proto/peer.pb.h"
 #include "protocol/cluster_secrets.h"
 
 namespace fleetbrain {
@@ -17,11 +18,28 @@ struct ServerConfig {
   TokenSet tokens;
   FileDigests digests;
   std::optional<std::chrono::sys_seconds> certificate_expiry_time;
+  std::string tokens_text;         // As render_api_tokens writes them.
+  std::string description_digest;  // Of a joined brain's ClusterDescription.
 };
 
-Result<ServerConfig> load_server_config(const std::filesystem::path& config_path);
-// The part of load_server_config that follows load_config_file. It does not use the resolver.
-Result<ServerConfig> add_server_secrets(Result<ConfigFile> file);
+// What a joined brain has in addition to its file.
+struct JoinedCluster {
+  BrainConfig brain;
+  proto::ClusterDescription description;
+};
+
+// Where a brain's configuration comes from. A joined brain takes only [server], [api] and [policy]
+// from its file, and the tokens from a listed brain too.
+struct ConfigSource {
+  std::filesystem::path path;
+  std::optional<JoinedCluster> joined;
+};
+
+Result<ServerConfig> load_server_config(const ConfigSource& source);
+// The parts of load_server_config before and after the host names are resolved. `text` is the
+// file's.
+Result<ConfigFile> parse_server_file(std::string_view text, const ConfigSource& source);
+Result<ServerConfig> add_server_secrets(Result<ConfigFile> file, const ConfigSource& source);
 
 // Fails unless each host name of `brain` has resolved to an address that other machines can use.
 Result<> check_own_names(const ClusterConfig& cluster, const BrainConfig& brain);

@@ -18,8 +18,9 @@ TEST(ConfigReloaderTest, DestructorDoesNotWaitForABlockedRead) {
   const std::filesystem::path path = directory.get_path() / "fleetbrain.toml";
   ASSERT_EQ(mkfifo(path.c_str(), 0600), 0);
   EventLoop loop;
-  auto reloader =
-      std::make_unique<ConfigReloader>(loop, path, [](const ServerConfig&) { return Result<>(); });
+  const ConfigSource source{path};
+  auto reloader = std::make_unique<ConfigReloader>(loop, source,
+                                                   [](const ServerConfig&) { return Result<>(); });
   reloader->request_reload();
   std::future<void> destruction;
   const FileDescriptor writer(open(path.c_str(), O_WRONLY | O_CLOEXEC));  // Waits for the reader.

@@ -225,6 +225,8 @@ proto::SiteStatus FleetMonitor::get_site_status(BrainTime now, std::size_t sampl
     proto::BrainSummary& brain = *status.add_brains();
     *brain.mutable_report() = std::move(load.report);
     brain.set_is_lost(load.is_lost);
+    brain.set_zone(
+        context_.placement.get_directory().find_brain(BrainId{brain.report().brain_id()})->zone);
   }
   for (proto::ZoneStatus& zone : context_.placement.get_zone_statuses()) {
     *status.add_zones() = std::move(zone);

@@ -8,7 +8,13 @@ namespace fleetbrain {
 
 void PeerVersions::record_version(BrainTime now, BrainId peer_id,
                                   std::uint32_t max_ledger_version) {
-  advertisements_[peer_id] = {now, max_ledger_version};
+  // Joined brains come and go, each with a new id.
+  if (advertisements_.insert_or_assign(peer_id, Advertisement{now, max_ledger_version}).second) {
+    std::erase_if(advertisements_, [&](const auto& entry) {
+      return now - entry.second.receive_time > raft::Options{}.max_election_timeout;
+    });
+    std::erase_if(next_log_times_, [&](const auto& entry) { return entry.second < now; });
+  }
 }
 
 std::optional<std::uint32_t> PeerVersions::find_version(BrainTime now, BrainId peer_id) const {

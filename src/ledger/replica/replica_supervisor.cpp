@@ -41,6 +41,10 @@ Result<> ReplicaSupervisor::bootstrap_group(BrainTime now) {
 
 void ReplicaSupervisor::reply_to_leader_query(BrainTime now, BrainId client_id) {
   const auto [entry, is_new] = query_times_.try_emplace(client_id, now);
+  if (is_new) {
+    std::erase_if(query_times_,
+                  [&](const auto& query) { return now - query.second >= kQueryLifetime; });
+  }
   // One reply is enough for all the refused requests of one message.
   if (is_new || std::exchange(entry->second, now) != now) {
     *context_.outbox.add_item(client_id, site_.id).mutable_leader_info() = make_leader_info(now);

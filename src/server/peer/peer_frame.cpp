@@ -53,10 +53,10 @@ PeerCipher::PeerCipher(const SecretKey& cluster_secret, BrainId sender_id, Brain
       sender_id_(sender_id),
       nonce_prefix_(generate_peer_challenge()) {}
 
-void PeerCipher::seal_frame(std::string_view payload, std::string& output) {
+void PeerCipher::seal_frame(std::string_view payload, std::string& output, PeerFrameType type) {
   const std::size_t frame_offset = output.size();
   const std::size_t body_size = kNonceBytes + payload.size() + kTagBytes;
-  append_peer_header(output, {static_cast<std::uint32_t>(body_size), sender_id_});
+  append_peer_header(output, {static_cast<std::uint32_t>(body_size), sender_id_, type});
   output += nonce_prefix_;
   append_fields(output, ++counter_);
   output.resize(frame_offset + kPeerHeaderBytes + body_size);

@@ -15,7 +15,12 @@ namespace fleetbrain {
 inline constexpr std::size_t kPeerHeaderBytes = 10;
 inline constexpr std::size_t kPeerChallengeBytes = 16;
 
-enum class PeerFrameType : std::uint8_t { kChallenge = 0, kData = 1 };
+enum class PeerFrameType : std::uint8_t {
+  kChallenge = 0,
+  kData = 1,
+  kQuery = 2,   // The only frame of its connection: the sender's challenge, and a request.
+  kRefusal = 3  // Has no body. It answers a query that is not authentic.
+};
 
 struct PeerFrameHeader {
   std::uint32_t body_size = 0;
@@ -35,7 +40,8 @@ class PeerCipher {
              std::string_view challenge);
 
   // Appends a whole frame to `output`.
-  void seal_frame(std::string_view payload, std::string& output);
+  void seal_frame(std::string_view payload, std::string& output,
+                  PeerFrameType type = PeerFrameType::kData);
   // Returns false if `frame` is not authentic, or is not newer than the last opened one.
   bool open_frame(std::string_view frame, std::string& payload);
 

@@ -21,6 +21,8 @@ constexpr std::size_t kMaxUnauthenticatedConnectionCount = 2048;
 constexpr Duration kAuthenticationTimeout = 10s;
 constexpr std::size_t kMaxUnauthenticatedBodyBytes = 4096;
 constexpr std::size_t kMaxBodyBytes = kMaxPeerQueueBytes + 1024;
+// Above the highest peer_timeout_ms.
+constexpr Duration kInputTimeLifetime = 120s;
 constexpr std::size_t kMinReadBytes = 2048;
 constexpr std::size_t kMaxIdleBufferBytes = 512 << 10;
 
@@ -43,6 +45,7 @@ struct PeerReceiver::Connection {
   BrainId sender_id;
   boost::beast::flat_buffer input;
   std::size_t missing_bytes = 0;  // Of the incomplete frame in `input`.
+  std::string reply;              // To a query, which ends the connection.
 };
 
 PeerReceiver::PeerReceiver(EventLoop& loop, BrainId brain_id, const ClusterSecrets& cluster_secrets,
@@ -97,9 +100,11 @@ void PeerReceiver::read_input(const ConnectionPointer& connection) {
         if (const auto result = consume_frames(connection); !result) {
           ++counters_.rejected_frame_count;
           log_event(LogLevel::kWarning, "peer_frame_rejected", {{"error", result.error().message}});
+        } else if (!connection->reply.empty()) {
+          return;  // The authentication timeout also limits the write.
         } else if (!error) {
           if (connection->cipher) {
-            last_input_times_[connection->sender_id] = read_brain_clock();
+            record_input(connection->sender_id);
           }
           read_input(connection);
           return;
@@ -118,7 +123,9 @@ Result<> PeerReceiver::consume_frames(const ConnectionPointer& connection) {
       ++counters_.version_mismatch_count;
       return header.error();
     }
-    if (header->type != PeerFrameType::kData ||
+    const bool is_query =
+        header->type == PeerFrameType::kQuery && handle_query_ && !connection->cipher;
+    if ((header->type != PeerFrameType::kData && !is_query) ||
         header->body_size > (connection->cipher ? kMaxBodyBytes : kMaxUnauthenticatedBodyBytes)) {
       return Error{"the frame header has an unsupported type or size: type=" +
                    std::to_string(static_cast<int>(header->type)) +
@@ -127,6 +134,10 @@ Result<> PeerReceiver::consume_frames(const ConnectionPointer& connection) {
     const std::size_t frame_size = kPeerHeaderBytes + header->body_size;
     if (input.size() < frame_size) {
       connection->missing_bytes = frame_size - input.size();
+      break;
+    }
+    if (is_query) {
+      answer_query(connection, header->sender_id, input.substr(0, frame_size));
       break;
     }
     RETURN_IF_ERROR(deliver_frame(connection, header->sender_id, input.substr(0, frame_size)));
@@ -139,13 +150,8 @@ Result<> PeerReceiver::deliver_frame(const ConnectionPointer& connection, BrainI
                                      std::string_view frame) {
   if (!connection->cipher) {
     // If this frame does not open, the caller closes the connection.
-    const std::optional<NumberedSecret>& secondary = cluster_secrets_.secondary;
-    const NumberedSecret& secret =
-        secondary && PeerCipher(secondary->key, sender_id, brain_id_, connection->challenge)
-                         .open_frame(frame, payload_)
-            ? *secondary
-            : cluster_secrets_.active;
-    connection->cipher.emplace(secret.key, sender_id, brain_id_, connection->challenge);
+    connection->cipher.emplace(select_secret(*connection, sender_id, frame), sender_id, brain_id_,
+                               connection->challenge);
     connection->sender_id = sender_id;
     unauthenticated_connections_.erase(connection);
   }
@@ -163,6 +169,45 @@ Result<> PeerReceiver::deliver_frame(const ConnectionPointer& connection, BrainI
     payload_.shrink_to_fit();
   }
   return {};
+}
+
+const SecretKey& PeerReceiver::select_secret(const Connection& connection, BrainId sender_id,
+                                             std::string_view frame) {
+  const std::optional<NumberedSecret>& secondary = cluster_secrets_.secondary;
+  return secondary && PeerCipher(secondary->key, sender_id, brain_id_, connection.challenge)
+                          .open_frame(frame, payload_)
+             ? secondary->key
+             : cluster_secrets_.active.key;
+}
+
+// The reply is sealed with the active secret, so a brain that cannot verify grants cannot read it.
+void PeerReceiver::answer_query(const ConnectionPointer& connection, BrainId sender_id,
+                                std::string_view frame) {
+  PeerCipher cipher(select_secret(*connection, sender_id, frame), sender_id, brain_id_,
+                    connection->challenge);
+  if (cipher.open_frame(frame, payload_) && payload_.size() >= kPeerChallengeBytes) {
+    const std::string_view payload = payload_;
+    PeerCipher(cluster_secrets_.active.key, brain_id_, sender_id,
+               payload.substr(0, kPeerChallengeBytes))
+        .seal_frame(handle_query_(payload.substr(kPeerChallengeBytes)), connection->reply);
+  } else {
+    ++counters_.rejected_frame_count;
+    log_event(LogLevel::kWarning, "peer_frame_rejected",
+              {{"error", "a joining brain has another cluster secret"}});
+    append_peer_header(connection->reply, {0, brain_id_, PeerFrameType::kRefusal});
+  }
+  asio::async_write(connection->socket, asio::buffer(connection->reply),
+                    [this, connection](ErrorCode, std::size_t) {
+                      unauthenticated_connections_.erase(connection);
+                    });
+}
+
+void PeerReceiver::record_input(BrainId sender_id) {
+  const BrainTime now = read_brain_clock();
+  if (last_input_times_.insert_or_assign(sender_id, now).second) {
+    std::erase_if(last_input_times_,
+                  [&](const auto& entry) { return now - entry.second > kInputTimeLifetime; });
+  }
 }
 
 void PeerReceiver::close_expired_connections(BrainTime now) {

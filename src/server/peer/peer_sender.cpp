@@ -19,6 +19,7 @@ namespace asio = boost::asio;
 constexpr std::size_t kTargetPayloadBytes = 16 << 10;
 constexpr std::size_t kTargetWriteBytes = 256 << 10;
 constexpr Duration kMinConnectInterval = 50ms;
+constexpr Duration kPeerSweepInterval = 1s;
 constexpr int kMaxChallengeTimeoutCount = 3;
 
 Endpoint choose_endpoint(const BrainConfig& brain, std::size_t attempt_count) {
@@ -52,29 +53,59 @@ PeerSender::PeerSender(EventLoop& loop, BrainId brain_id, const SecretKey& clust
       brain_id_(brain_id),
       cluster_secret_(cluster_secret),
       handle_disconnect_(std::move(handle_disconnect)),
-      timer_(loop, [this](BrainTime now) {
-        for (auto& [id, peer] : peers_) {
-          check_deadline(now, peer);
-        }
-      }) {}
+      timer_(loop,
+             [this](BrainTime now) {
+               for (auto& [id, peer] : peers_) {
+                 check_deadline(now, peer);
+               }
+             }),
+      sweep_timer_(loop, [this](BrainTime now) { erase_departed_peers(now); }) {}
 
 void PeerSender::update_config(std::shared_ptr<const ClusterConfig> config, Duration timeout) {
   directory_.update_config(std::move(config));
   timeout_ = timeout;
   for (auto& [id, peer] : peers_) {
-    const BrainConfig* brain = directory_.find_brain(id);
-    if (peer.connection &&
-        (brain == nullptr ||
-         (brain->peer_endpoint != peer.connection->endpoint &&
-          std::ranges::count(brain->peer_candidates, peer.connection->endpoint) == 0))) {
-      fail_connection(peer, peer.connection, "peer_address has changed");
-    }
+    close_stale_connection(peer);
+  }
+}
+
+void PeerSender::record_joined_peer(BrainTime now, BrainId peer_id, const Endpoint& endpoint) {
+  directory_.record_announcement(now, {.id = peer_id, .peer_endpoint = endpoint});
+  if (const auto entry = peers_.find(peer_id); entry != peers_.end()) {
+    close_stale_connection(entry->second);
+  }
+  sweep_timer_.schedule_by(now + kPeerSweepInterval);
+}
+
+void PeerSender::close_stale_connection(Peer& peer) {
+  const BrainConfig* brain = directory_.find_brain(peer.id);
+  if (peer.connection &&
+      (brain == nullptr ||
+       (brain->peer_endpoint != peer.connection->endpoint &&
+        std::ranges::count(brain->peer_candidates, peer.connection->endpoint) == 0))) {
+    fail_connection(peer, peer.connection, "peer_address has changed");
+  }
+}
+
+// A peer is erased one sweep after its connection has closed, when its handlers have run.
+void PeerSender::erase_departed_peers(BrainTime now) {
+  directory_.erase_expired_brains(now);
+  std::erase_if(peers_, [](const auto& entry) { return entry.second.is_erasable; });
+  bool has_work = directory_.get_joined_count() > 0;
+  for (auto& [id, peer] : peers_) {
+    close_stale_connection(peer);
+    peer.is_erasable = directory_.find_brain(id) == nullptr && peer.queue.empty();
+    has_work |= directory_.find_brain(id) == nullptr;
+  }
+  if (has_work) {
+    sweep_timer_.schedule_by(now + kPeerSweepInterval);
   }
 }
 
 void PeerSender::send_message(BrainId receiver_id, std::string_view message) {
   Peer& peer = peers_[receiver_id];
   peer.id = receiver_id;
+  peer.is_erasable = false;
   const std::size_t size = sizeof(std::uint32_t) + message.size();
   if (peer.queued_bytes + size > kMaxPeerQueueBytes) {
     ++counters_.dropped_message_count;
@@ -232,14 +263,16 @@ void PeerSender::fail_connection(Peer& peer, const ConnectionPointer& connection
     peer.attempt_count = 0;
   }
   peer.connection.reset();  // `connection` can be a reference to it.
-  ++counters_.connection_failure_count;
+  // A joined brain leaves without notice, which is no failure.
+  const bool is_listed = directory_.get_config().find_brain(peer.id) != nullptr;
+  counters_.connection_failure_count += is_listed ? 1 : 0;
   for (const Payload& payload : std::exchange(peer.queue, {})) {
     counters_.dropped_message_count += payload.message_count;
   }
   peer.queued_bytes = 0;
   asio::post(loop_, [this, peer_id = peer.id] { handle_disconnect_(peer_id); });
   if (!std::exchange(peer.is_unreachable, true)) {
-    log_event(LogLevel::kWarning, "peer_disconnected",
+    log_event(is_listed ? LogLevel::kWarning : LogLevel::kInfo, "peer_disconnected",
               {{"peer_id", peer.id.value}, {"error", reason}});
   }
 }

@@ -33,6 +33,10 @@ class PeerSender {
 
   // A connection is replaced if its handshake or an acknowledgement takes more than `timeout`.
   void update_config(std::shared_ptr<const ClusterConfig> config, Duration timeout);
+  // Lets messages reach a brain that no file lists, until BrainDirectory::kEntryLifetime after the
+  // last call. Its connection and all other state are then discarded.
+  void record_joined_peer(BrainTime now, BrainId peer_id, const Endpoint& endpoint);
+  [[nodiscard]] std::size_t get_peer_count() const { return peers_.size(); }
   // Writes at once if the connection is idle, so that the peer works while the caller does.
   // Messages that queue behind a write share a frame and a system call.
   void send_message(BrainId receiver_id, std::string_view message);
@@ -59,6 +63,7 @@ class PeerSender {
     std::size_t attempt_count = 0;    // Since the last connection that the receiver has kept.
     int challenge_timeout_count = 0;  // Since the last complete handshake.
     bool is_unreachable = false;
+    bool is_erasable = false;  // The last sweep has found it absent from the directory, and idle.
   };
 
   void start_connection(BrainTime now, Peer& peer);
@@ -67,6 +72,8 @@ class PeerSender {
   void write_queue(Peer& peer, const ConnectionPointer& connection);
   // Does nothing if `connection` has already been replaced.
   void fail_connection(Peer& peer, const ConnectionPointer& connection, std::string_view reason);
+  void close_stale_connection(Peer& peer);
+  void erase_departed_peers(BrainTime now);
   void check_deadline(BrainTime now, Peer& peer);
 
   EventLoop& loop_;
@@ -75,8 +82,9 @@ class PeerSender {
   std::function<void(BrainId peer_id)> handle_disconnect_;
   BrainDirectory directory_;
   Duration timeout_{};
-  std::map<BrainId, Peer> peers_;  // Never erased: completion handlers refer to the values.
+  std::map<BrainId, Peer> peers_;  // Completion handlers refer to the values.
   LoopTimer timer_;
+  LoopTimer sweep_timer_;
   PeerSenderCounters counters_;
 };
 

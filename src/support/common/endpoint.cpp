@@ -33,6 +33,11 @@ bool is_ipv4(const Endpoint& endpoint) {
   return std::equal(kIpv4Prefix.begin(), kIpv4Prefix.end(), endpoint.address.begin());
 }
 
+bool is_wildcard(const Endpoint& endpoint) {
+  return endpoint.address == Endpoint{}.address ||
+         endpoint.address == make_ipv4_endpoint(0, 0).address;
+}
+
 bool is_loopback(const Endpoint& endpoint) {
   if (is_ipv4(endpoint)) {
     return endpoint.address[kIpv4Prefix.size()] == IN_LOOPBACKNET;

@@ -25,6 +25,8 @@ struct Endpoint {
 Endpoint make_ipv4_endpoint(std::uint32_t address, std::uint16_t port);
 bool is_ipv4(const Endpoint& endpoint);
 bool is_loopback(const Endpoint& endpoint);
+// True for 0.0.0.0 and ::.
+bool is_wildcard(const Endpoint& endpoint);
 
 // Parses "host:port" or "[ipv6]:port". Blocks on the resolver if the host is a name. Skips
 // link-local IPv6 addresses, and fails if the host has no other.

@@ -1,0 +1,151 @@
+#include "server/cluster_join.h"
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "config/cluster_secret_file.h"
+#include "config/secrets.h"
+#include "support/common/check.h"
+#include "support/common/file.h"
+#include "support/logging/log.h"
+#include "support/toml/toml_reader.h"
+
+namespace fleetbrain {
+namespace {
+
+constexpr Duration kQueryTimeout = 3s;
+constexpr Duration kJoinTimeout = 10s;
+constexpr Duration kJoinRetryInterval = 250ms;
+constexpr Duration kClusterPollInterval = 2s;
+constexpr std::uint16_t kDefaultPeerPort = 7401;  // That of `fleetbrain init`.
+
+// Above every listed id, and below 2^31, so that JSON and metrics consumers read it as any other.
+BrainId draw_brain_id() {
+  constexpr std::uint32_t kIdCount = std::numeric_limits<std::int32_t>::max() - kMaxListedId;
+  return BrainId{
+      kMaxListedId + 1 +
+      static_cast<std::uint32_t>(SecureRandom(generate_secret_key()).draw_integer() % kIdCount)};
+}
+
+// Asks each address of `host` in turn, until one answers or refuses.
+PeerQueryResult query_host(const std::string& host, BrainId brain_id,
+                           const ClusterSecrets& secrets) {
+  const bool has_port = host.find(':') != std::string::npos && !host.ends_with(']');
+  const auto endpoints =
+      resolve_endpoints(has_port ? host : fmt::format("{}:{}", host, kDefaultPeerPort));
+  if (!endpoints) {
+    return {.text = endpoints.error().message};
+  }
+  PeerQueryResult result;
+  for (const Endpoint& endpoint : *endpoints) {
+    EventLoop loop;
+    query_peer(loop, endpoint, brain_id, secrets, /*request=*/{}, kQueryTimeout,
+               [&](PeerQueryResult answer) { result = std::move(answer); });
+    loop.run();
+    if (result.status != PeerQueryResult::Status::kUnanswered) {
+      break;
+    }
+  }
+  return result;
+}
+
+Result<PeerQueryResult> query_hosts(const std::vector<std::string>& hosts, BrainId brain_id,
+                                    const ClusterSecrets& secrets) {
+  for (const BrainTime deadline = read_brain_clock() + kJoinTimeout;;) {
+    std::vector<std::string> errors;
+    bool is_refused = false;
+    for (const std::string& host : hosts) {
+      PeerQueryResult result = query_host(host, brain_id, secrets);
+      if (result.status == PeerQueryResult::Status::kAnswered) {
+        return result;
+      }
+      is_refused |= result.status == PeerQueryResult::Status::kRefused;
+      errors.push_back(fmt::format("{}: {}", host, result.text));
+    }
+    if (is_refused || read_brain_clock() >= deadline) {
+      return Error{fmt::format("cannot join {}", fmt::join(errors, "; "))};
+    }
+    std::this_thread::sleep_for(kJoinRetryInterval);
+  }
+}
+
+}  // namespace
+
+Result<JoinedCluster> join_cluster(const std::filesystem::path& config_path,
+                                   const JoinOptions& options) {
+  const auto text = read_file(config_path, kMaxTomlFileBytes);
+  RETURN_IF_ERROR(text);
+  const auto file = parse_joining_config_file(*text, config_path);
+  RETURN_IF_ERROR(file);
+  const auto secrets = load_cluster_secrets(file->get_secrets_directory());
+  RETURN_IF_ERROR(secrets);
+  const auto server_count = static_cast<std::uint32_t>(file->adapter.openpi.joining_servers.size());
+  JoinedCluster joined{
+      .brain = {.id = options.brain_id ? *options.brain_id : draw_brain_id(),
+                .rack = options.rack,
+                .worker_count = options.worker_count.value_or(std::max(server_count, 1U)),
+                .zone = options.zone}};
+  const auto result = query_hosts(options.hosts, joined.brain.id, *secrets);
+  RETURN_IF_ERROR(result);
+  if (!joined.description.ParseFromString(result->text)) {
+    return Error{"cannot join: the reply is not a ClusterDescription"};
+  }
+  joined.brain.robot_endpoint.address = result->local_endpoint.address;
+  joined.brain.peer_endpoint.address = result->local_endpoint.address;
+  joined.brain.api_endpoint = make_ipv4_endpoint(INADDR_LOOPBACK, 0);
+  return joined;
+}
+
+proto::ClusterDescription describe_cluster(const ServerConfig& config) {
+  proto::ClusterDescription description;
+  description.set_config_text(render_config_file({.cluster = config.file.cluster}));
+  description.set_tokens_text(config.tokens_text);
+  description.set_is_policy_simulated(config.file.adapter.kind == PolicyKind::kSimulated);
+  description.set_digest(compute_text_digest(description.config_text() + config.tokens_text));
+  return description;
+}
+
+std::string answer_cluster_query(const proto::ClusterDescription& description,
+                                 std::string_view request) {
+  return request == description.digest() ? std::string() : description.SerializeAsString();
+}
+
+ClusterPoller::ClusterPoller(EventLoop& loop, const ServerConfig& config,
+                             std::function<void(proto::ClusterDescription)> handle_change)
+    : loop_(loop),
+      config_(config),
+      handle_change_(std::move(handle_change)),
+      brain_index_(config.file.cluster.joined_brain->id.value),
+      timer_(loop, [this](BrainTime) { poll_brain(); }) {
+  timer_.schedule_by(read_brain_clock() + kClusterPollInterval);
+}
+
+void ClusterPoller::poll_brain() {
+  const ClusterConfig& cluster = config_.file.cluster;
+  const Endpoint endpoint = cluster.brains[brain_index_ % cluster.brains.size()].peer_endpoint;
+  if (endpoint == Endpoint{}) {
+    return handle_result(endpoint, {});  // Its name has not resolved.
+  }
+  query_peer(loop_, endpoint, cluster.joined_brain->id, config_.cluster_secrets,
+             config_.description_digest, kQueryTimeout,
+             [this, endpoint](const PeerQueryResult& result) { handle_result(endpoint, result); });
+}
+
+void ClusterPoller::handle_result(const Endpoint& endpoint, const PeerQueryResult& result) {
+  const bool is_answered = result.status == PeerQueryResult::Status::kAnswered;
+  if (result.status == PeerQueryResult::Status::kRefused) {
+    log_event(LogLevel::kError, "join_refused",
+              {{"address", format_endpoint(endpoint)}, {"error", result.text}});
+  }
+  if (proto::ClusterDescription description;
+      is_answered && !result.text.empty() && description.ParseFromString(result.text)) {
+    handle_change_(std::move(description));
+  }
+  brain_index_ += is_answered ? 0 : 1;
+  timer_.schedule_by(read_brain_clock() + (result.status == PeerQueryResult::Status::kUnanswered
+                                               ? kJoinRetryInterval
+                                               : kClusterPollInterval));
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,139 @@
+"""Brains that no file lists join a running cluster, serve its arms, and leave."""
+
+import json
+import shutil
+import signal
+import subprocess
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from fleet_run import FleetRun
+from local_cluster import (BINARY_DIRECTORY, TIMEOUT_S, LocalCluster, run_fleetbrain,
+                           start_process, wait_until)
+
+Process = subprocess.Popen[bytes]
+JOINT_TABLE = """
+[[policy.joints]]
+name = "elbow"
+type = "continuous"
+max_velocity = 1
+max_acceleration = 1
+"""
+
+
+def create_joining_host(cluster: LocalCluster, name: str, config_text: str = "") -> Path:
+    """Returns the path of a file without brains, beside a copy of cluster.key."""
+    directory = cluster.directory / name
+    (directory / "secrets").mkdir(parents=True)
+    shutil.copy(cluster.directory / "secrets/cluster.key", directory / "secrets")
+    (directory / "fleetbrain.toml").write_text(config_text)
+    return directory / "fleetbrain.toml"
+
+
+def list_join_arguments(cluster: LocalCluster, config_path: Path) -> list[object]:
+    return ["brain", "--config", config_path, "--join", f"{cluster.host}:{cluster.base_port + 1}"]
+
+
+def get_site_status(cluster: LocalCluster, site: str = "north") -> dict[str, Any]:
+    response = cluster.send_request("GET", f"/v1/sites/{site}/status")
+    return dict(response.parse_json()) if response.status == 200 else {"brains": [], "zones": []}
+
+
+def list_joined_brains(cluster: LocalCluster, site: str = "north") -> list[dict[str, Any]]:
+    return [brain for brain in get_site_status(cluster, site)["brains"] if brain["joined"]]
+
+
+@pytest.fixture
+def join_brain() -> Iterator[Callable[..., Process]]:
+    """Takes a cluster, a name for the brain's directory, and further options."""
+    with ExitStack() as stack:
+        def join(cluster: LocalCluster, name: str, *options: object) -> Process:
+            arguments = list_join_arguments(cluster, create_joining_host(cluster, name))
+            process = start_process([BINARY_DIRECTORY / "fleetbrain", *arguments, *options],
+                                    cluster.directory / f"{name}.log")
+            stack.callback(process.wait)
+            stack.callback(process.kill)
+            return process
+
+        yield join
+
+
+def test_joined_brains_take_the_overflow_and_leave(
+        create_cluster: Callable[..., LocalCluster], join_brain: Callable[..., Process]) -> None:
+    cluster = create_cluster()
+    # Each listed brain computes about 115 chunks a second, and the arms need 400.
+    cluster.edit_config("per_robot_ms = 2\n", "per_robot_ms = 7.5\n")
+    cluster.bootstrap_brains()
+    cluster.start_brains()
+    with FleetRun(cluster, "north", robot_count=40, duration_s=25, tasks_per_robot_hour=900) as run:
+        run.wait_for_phase("measuring")
+        drained, killed = (join_brain(cluster, name, "--zone", "cloud")
+                           for name in ("drained", "killed"))
+        wait_until(lambda: sum(brain["site_robots"] > 0
+                               for brain in list_joined_brains(cluster)) == 2)
+        home, cloud = get_site_status(cluster)["zones"]
+        assert home["home"] and (cloud["name"], cloud["brains"]) == ("cloud", 2)
+        assert cloud["round_trip_ms"] > 0
+        wait_until(lambda: get_site_status(cluster)["zones"][1]["desired_brains"] > 0)
+        assert 'fleetbrain_site_zone_desired_brains{site="north",zone="cloud"}' in (
+            cluster.send_request("GET", "/metrics", brain_id=cluster.find_leader()).text)
+
+        killed.kill()
+        cluster.run_command("config", "reload")
+        drained.send_signal(signal.SIGTERM)
+        assert drained.wait(TIMEOUT_S) == 0
+        assert "drain_timed_out" not in (cluster.directory / "drained.log").read_text()
+        wait_until(lambda: len(get_site_status(cluster)["brains"]) == 3)
+        report = run.wait_for_report()
+        assert report["picks_saved"] == report["picks_physical"] > 0
+    assert sorted(path.name for path in (cluster.directory / "drained").rglob("*")) == [
+        "cluster.key", "fleetbrain.toml", "secrets"]
+
+
+def test_joined_brain_follows_the_reloads_of_listed_ones(
+        cluster: LocalCluster, join_brain: Callable[..., Process]) -> None:
+    join_brain(cluster, "joined", "--listen-api", cluster.get_api_address(3))
+    wait_until(lambda: list_joined_brains(cluster))
+    assert cluster.send_request("GET", "/v1/sites/north/status", brain_id=3).status == 200
+
+    token = json.loads(cluster.run_command("token", "create", "reader", "--role", "read",
+                                           "--json").stdout)["token"]
+    cluster.run_command("site", "add", "south")
+    cluster.run_command("config", "reload")
+    cluster.run_command("ledger", "bootstrap", "south")
+    wait_until(lambda: list_joined_brains(cluster, "south"))
+    assert cluster.send_request("GET", "/v1/brain", brain_id=3, token=token).status == 200
+
+    cluster.run_command("token", "revoke", "reader")
+    cluster.run_command("config", "reload")
+    wait_until(lambda: cluster.send_request("GET", "/v1/brain", brain_id=3,
+                                            token=token).status == 401)
+
+
+def test_new_leader_learns_of_a_joined_brain(
+        cluster: LocalCluster, join_brain: Callable[..., Process]) -> None:
+    join_brain(cluster, "joined", "--zone", "cloud", "--workers", 2)
+    brain_id = wait_until(lambda: list_joined_brains(cluster))[0]["id"]
+    cluster.stop_brain(cluster.find_leader())
+    wait_until(lambda: [brain["id"] for brain in list_joined_brains(cluster)] == [brain_id])
+
+
+def test_refusal_names_its_cause(cluster: LocalCluster) -> None:
+    def get_refusal(config_path: Path, *options: object) -> str:
+        return run_fleetbrain(*list_join_arguments(cluster, config_path), *options,
+                              expected_status=1).stderr
+
+    foreign_path = create_joining_host(cluster, "foreign")
+    (foreign_path.parent / "secrets/cluster.key").write_text("ab" * 32)
+    assert "does not accept this host's cluster.key" in get_refusal(foreign_path)
+    assert 'differ from the cluster\'s 8, first at joint "elbow"' in get_refusal(
+        create_joining_host(cluster, "other_joints", JOINT_TABLE))
+    config_path = create_joining_host(cluster, "valid")
+    assert "id=1: a [[brains]] table has it" in get_refusal(config_path, "--id", 1)
+    assert "expected a name" in get_refusal(config_path, "--zone", "a b")
+    assert "other machines cannot connect" in get_refusal(
+        config_path, "--robot-address", "0.0.0.0:7400")
