@@ -1041,6 +1041,8 @@ components:
       properties:
         id: {type: integer}
         state: {enum: [serving, not_ready, draining, lost]}
+        zone: {type: string, description: Empty for the default zone}
+        joined: {type: boolean, description: True if no configuration file lists the brain}
         robots: {$ref: "#/components/schemas/Count"}
         site_robots: {$ref: "#/components/schemas/Count"}
         shed_robots: {$ref: "#/components/schemas/Count"}
@@ -1090,8 +1092,28 @@ components:
       required: [site, generation, tasks, alarms, retrying_tasks, suspended_robots,
                  unassignable_tasks, unassignable,
                  unreported_robots, robots, demand_hz, rate_hz, idle_rate_hz, access_points, brains,
-                 history, hold, max_permit_duration_s, quarantined_robots, last_backup_at, hours]
+                 history, hold, max_permit_duration_s, quarantined_robots, last_backup_at, hours,
+                 zones]
       properties:
+        zones:
+          type: array
+          description: The zones that the site may use, its home zone first and then by round trip
+          items:
+            type: object
+            required: [name, home, brains, desired_brains, capacity_hz, demand_hz, site_robots,
+                       site_demand_hz, round_trip_ms]
+            properties:
+              name: {type: string}
+              home: {type: boolean}
+              brains: {$ref: "#/components/schemas/Count"}
+              desired_brains:
+                type: number
+                description: The joining brains that the site needs there. Sum it over the sites.
+              capacity_hz: {type: number}
+              demand_hz: {type: number, description: Of all sites}
+              site_robots: {$ref: "#/components/schemas/Count"}
+              site_demand_hz: {type: number}
+              round_trip_ms: {type: [number, "null"], description: Null for the home zone}
         hours:
           type: array
           description: The picks of the last 24 UTC hours. Empty without the parameter `history`.

@@ -1,11 +1,10 @@
 #include <fmt/format.h>
 
-#include <map>
-
 #include "cli/api_client.h"
 #include "cli/command.h"
 #include "config/brain_addresses.h"
 #include "config/certificate.h"
+#include "config/layout_check.h"
 #include "config/secrets.h"
 #include "config/time_text.h"
 #include "server/server_config.h"
@@ -30,19 +29,7 @@ std::vector<std::string> collect_warnings(const ClusterConfig& cluster) {
     }
   }
   for (const SiteConfig& site : cluster.sites) {
-    const std::size_t tolerated_count = (site.replicas.size() - 1) / 2;
-    std::map<std::uint32_t, std::size_t> rack_counts;
-    for (const BrainId id : site.replicas) {
-      ++rack_counts[cluster.find_brain(id)->rack];
-    }
-    const auto [rack, count] =
-        *std::ranges::max_element(rack_counts, {}, [](const auto& entry) { return entry.second; });
-    if (tolerated_count == 0) {
-      warnings.push_back(
-          fmt::format("site {} has fewer than 3 replicas, so it tolerates no failure", site.name));
-    } else if (count > tolerated_count) {
-      warnings.push_back(fmt::format("site {} loses its quorum if rack {} fails", site.name, rack));
-    }
+    std::ranges::move(list_layout_warnings(cluster, site), std::back_inserter(warnings));
   }
   return warnings;
 }

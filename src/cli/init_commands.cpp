@@ -45,31 +45,42 @@ Result<std::pair<std::string, std::uint32_t>> split_number(const std::string& te
   return std::pair{text.substr(0, position), *number};
 }
 
+// Splits "text/ZONE".
+std::pair<std::string, std::optional<std::string>> split_zone(const std::string& text) {
+  const std::size_t position = text.find('/');
+  return {text.substr(0, position),
+          position == std::string::npos ? std::nullopt : std::optional(text.substr(position + 1))};
+}
+
 struct HostEntry {
   std::string name;
   Endpoint endpoint;  // The port is 0.
   std::uint32_t rack = 0;
+  std::string zone;
 };
 
-// Returns one entry for each brain. Without "@RACK", hosts take the racks in turn, and the brains
-// of a host share its rack. In a cluster of one host, the brains take the racks in turn.
+// Returns one entry for each brain. Without "@RACK", the hosts of a zone take the racks in turn,
+// and the brains of a host share its rack. In a cluster of one host, the brains take the racks in
+// turn.
 Result<std::vector<HostEntry>> parse_hosts(const std::vector<std::string>& texts,
                                            std::uint32_t rack_count) {
   std::vector<HostEntry> entries;
   for (const std::string& text : texts) {
-    const std::string name = text.substr(0, text.find('@'));
+    const std::string name = text.substr(0, text.find_first_of("@/"));
     const auto endpoint = resolve_endpoint(name + ":0");
     RETURN_IF_ERROR(endpoint);
-    entries.push_back({name, *endpoint});
+    entries.push_back(
+        {.name = name, .endpoint = *endpoint, .zone = split_zone(text).second.value_or("")});
   }
   const bool has_one_host = std::ranges::all_of(
       entries, [&](const HostEntry& entry) { return entry.endpoint == entries.front().endpoint; });
   std::map<Endpoint, std::uint32_t> host_racks;
-  std::uint32_t domain_count = 0;
+  std::map<std::string, std::uint32_t> domain_counts;  // By zone.
   for (std::size_t index = 0; index < entries.size(); ++index) {
     const auto [host, is_new] = host_racks.try_emplace(entries[index].endpoint);
     const auto parts = split_number(
-        texts[index], '@', is_new || has_one_host ? domain_count++ % rack_count : host->second);
+        split_zone(texts[index]).first, '@',
+        is_new || has_one_host ? domain_counts[entries[index].zone]++ % rack_count : host->second);
     RETURN_IF_ERROR(parts);
     entries[index].rack = host->second = parts->second;
   }
@@ -87,12 +98,13 @@ Result<std::vector<std::string>> add_brains(const InitArguments& arguments,
   std::vector<std::string> hosts;
   std::map<Endpoint, std::uint32_t> brain_counts;
   for (std::uint32_t index = 0; index < entries->size(); ++index) {
-    const auto& [name, endpoint, rack] = (*entries)[index];
+    const auto& [name, endpoint, rack, zone] = (*entries)[index];
     std::uint32_t port = arguments.base_port + 3 * brain_counts[endpoint]++;
     if (port + 2 > UINT16_MAX) {
       return Error{fmt::format("--base-port {} leaves too few ports", arguments.base_port)};
     }
-    BrainConfig& brain = cluster.brains.emplace_back(BrainConfig{BrainId{index}, rack});
+    BrainConfig& brain =
+        cluster.brains.emplace_back(BrainConfig{.id = BrainId{index}, .rack = rack, .zone = zone});
     for (const BrainAddressField& field : kBrainAddressFields) {
       const std::string address = fmt::format("{}:{}", name, port);
       brain.*field.name = has_host_name(address) ? address : "";
@@ -105,9 +117,11 @@ Result<std::vector<std::string>> add_brains(const InitArguments& arguments,
 
 Result<> add_sites(const InitArguments& arguments, ClusterConfig& cluster) {
   for (const std::string& text : arguments.sites) {
-    const auto entry = split_number(text, ':', 0);
+    const auto [site_text, home_zone] = split_zone(text);
+    const auto entry = split_number(site_text, ':', 0);
     RETURN_IF_ERROR(entry);
-    const auto site = make_new_site(cluster, entry->first, entry->second, arguments.replica_count);
+    const auto site =
+        make_new_site(cluster, entry->first, entry->second, arguments.replica_count, home_zone);
     RETURN_IF_ERROR(site);
     cluster.sites.push_back(*site);
   }
@@ -204,11 +218,13 @@ void add_init_command(CLI::App& app, const GlobalOptions& options) {
       command.add_option("--brains", arguments->brain_count, "Brains on 127.0.0.1")
           ->check(CLI::Range(1, 10'000))
           ->capture_default_str();
-  command.add_option("--hosts", arguments->hosts, "One HOST or HOST@RACK for each brain")
+  command.add_option("--hosts", arguments->hosts, "One HOST[@RACK][/ZONE] for each brain")
       ->delimiter(',')
       ->allow_extra_args(false)
       ->excludes(brains);
-  command.add_option("--site", arguments->sites, "NAME or NAME:EXPECTED_ROBOTS; repeatable [main]")
+  command
+      .add_option("--site", arguments->sites,
+                  "NAME[:EXPECTED_ROBOTS][/HOME_ZONE]; repeatable [main]")
       ->delimiter(',')
       ->allow_extra_args(false);
   command

@@ -14,6 +14,8 @@ struct SiteArguments {
   std::string site;
   std::uint32_t expected_robot_count = 0;
   std::size_t replica_count = 0;  // 0 selects the default.
+  std::optional<std::string> home_zone;
+  std::vector<std::string> overflow_zones;
 };
 
 // Appends to the file's text, which keeps the operator's comments.
@@ -50,8 +52,11 @@ Result<> run_add(const GlobalOptions& options, const SiteArguments& arguments) {
   const auto config = load_config(options);
   RETURN_IF_ERROR(config);
   auto site = make_new_site(config->cluster, arguments.site, arguments.expected_robot_count,
-                            arguments.replica_count);
+                            arguments.replica_count, arguments.home_zone);
   RETURN_IF_ERROR(site);
+  if (!arguments.overflow_zones.empty()) {
+    site->overflow_zones = arguments.overflow_zones;
+  }
   RETURN_IF_ERROR(check_site_has_no_token(*config, site->name));
   site->id = draw_site_id(config->cluster);
   RETURN_IF_ERROR(append_site(config->path, *site));
@@ -77,6 +82,12 @@ void add_site_commands(CLI::App& app, const GlobalOptions& options) {
                  "An estimate that sizes the site's share of the pool");
   add.add_option("--replicas", group.get_arguments().replica_count, "Ledger replicas [5, 3 or 1]")
       ->check(CLI::Range(1, 9));
+  add.add_option("--home-zone", group.get_arguments().home_zone,
+                 "The zone of its replicas and robots");
+  add.add_option("--overflow-zones", group.get_arguments().overflow_zones,
+                 "The other zones that it may use [those that are no site's home]")
+      ->delimiter(',')
+      ->allow_extra_args(false);
 }
 
 }  // namespace fleetbrain

@@ -129,6 +129,7 @@ Json query_site(GlobalOptions options, const ConfigFile& config, Json row, const
   row["suspended"] = status->value("suspended_robots", 0);
   row["unreported"] = status->value("unreported_robots", 0);
   row["unassignable"] = status->value("unassignable", Json::array());
+  row["zones"] = status->value("zones", Json::array());
   row["hold"] = status->value("hold", Json());
   row["congested_aps"] =
       std::ranges::count_if(status->at("access_points"), [](const Json& access_point) {
@@ -157,6 +158,26 @@ void print_unassignable_tasks(const Json& site) {
   if (const Json entries = site.value("unassignable", Json()); !entries.empty()) {
     fmt::print("\n{}: no robot can take these queued tasks\n", format_cell(site.at("site")));
     print_table(entries, {"tasks", "robot", "labels", "reason"});
+  }
+}
+
+// A site with only the default zone has no row.
+void print_zones(const Json& sites) {
+  Json rows = Json::array();
+  for (const Json& site : sites) {
+    const Json zones = site.value("zones", Json::array());
+    for (Json zone : zones) {
+      if (zones.size() > 1 || zone.at("name") != "") {
+        zone["site"] = site.at("site");
+        zone["zone"] = zone.at("name");
+        rows.push_back(std::move(zone));
+      }
+    }
+  }
+  if (!rows.empty()) {
+    fmt::print("\n");
+    print_table(rows, {"site", "zone", "home", "brains", "desired_brains", "site_robots",
+                       "demand_hz", "capacity_hz", "round_trip_ms"});
   }
 }
 
@@ -197,6 +218,7 @@ Result<> run_status(const GlobalOptions& options) {
                         "offline",   "suspended", "unreported",   "queued",        "retrying",
                         "started",   "in_doubt",  "picked",       "failed",        "alarms",
                         "demand_hz", "rate_hz",   "idle_rate_hz", "congested_aps", "detail"});
+    print_zones(sites);
     std::ranges::for_each(sites, print_hold);
     for (const Json& warning : status["warnings"]) {
       fmt::print("warning: {}\n", format_cell(warning));

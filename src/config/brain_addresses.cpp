@@ -69,6 +69,11 @@ void inherit_endpoints(const ClusterConfig& previous, ClusterConfig& cluster) {
         std::tie(endpoint, candidates) = previous_addresses[name];
       });
   apply_resolved_names(names, cluster);
+  for (BrainConfig& brain : cluster.brains) {
+    const BrainConfig* previous_brain = previous.find_brain(brain.id);
+    brain.listens_on_all_addresses =
+        previous_brain != nullptr && previous_brain->listens_on_all_addresses;
+  }
 }
 
 bool select_reachable_address(const Endpoint& peer_endpoint, BrainConfig& brain) {
@@ -86,12 +91,16 @@ bool select_reachable_address(const Endpoint& peer_endpoint, BrainConfig& brain)
 }
 
 bool select_robot_address(std::string_view listen_address, BrainConfig& brain) {
+  const bool is_wildcard =
+      listen_address.starts_with("0.0.0.0:") || listen_address.starts_with("[::]:");
+  const bool has_changed =
+      std::exchange(brain.listens_on_all_addresses, is_wildcard) != is_wildcard;
   for (const Endpoint& candidate : brain.robot_candidates) {
     if (format_endpoint(candidate) == listen_address) {
-      return std::exchange(brain.robot_endpoint, candidate) != candidate;
+      return std::exchange(brain.robot_endpoint, candidate) != candidate || has_changed;
     }
   }
-  return false;
+  return has_changed;
 }
 
 }  // namespace fleetbrain

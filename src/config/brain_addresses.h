@@ -40,7 +40,8 @@ void inherit_endpoints(const ClusterConfig& previous, ClusterConfig& cluster);
 // Returns whether `brain` has changed.
 bool select_reachable_address(const Endpoint& peer_endpoint, BrainConfig& brain);
 // For a brain that listens for robots at `listen_address`, as format_endpoint writes it: selects
-// that address if the name in its robot_address has it. Returns whether `brain` has changed.
+// that address if the name in its robot_address has it, or notes a wildcard. Returns whether
+// `brain` has changed.
 bool select_robot_address(std::string_view listen_address, BrainConfig& brain);
 
 }  // namespace fleetbrain

@@ -35,6 +35,7 @@ struct BrainConfig {
   std::vector<Endpoint> peer_candidates;
   std::vector<Endpoint> api_candidates;
   std::string zone;  // Empty for the default zone. A rack's number is local to its zone.
+  bool listens_on_all_addresses = false;  // Of robot_candidates, as the brain has announced.
 
   [[nodiscard]] bool lacks_robot_endpoint() const {
     return !robot_name.empty() && robot_endpoint == Endpoint{};

@@ -3,6 +3,7 @@
 #include <boost/asio/post.hpp>
 
 #include "ledger/replica/outbox.h"
+#include "server/absent_disk.h"
 #include "server/generation_files.h"
 #include "server/membership_files.h"
 #include "server/recovery_record_files.h"
@@ -47,9 +48,11 @@ LedgerService::LedgerService(EventLoop& loop, const std::shared_ptr<const Cluste
       silence_timer_(loop, [this](BrainTime now) { report_silent_peers(now); }),
       probe_timer_(loop, [this](BrainTime now) { probe_members(now); }),
       records_(secrets_directory, data_directory),
-      disk_(make_rocksdb_disk(
-          data_directory,
-          [this](SyncCompletion completion) { post_sync_completion(std::move(completion)); })),
+      disk_(config->joined_brain ? std::make_unique<AbsentDisk>()
+                                 : make_rocksdb_disk(data_directory,
+                                                     [this](SyncCompletion completion) {
+                                                       post_sync_completion(std::move(completion));
+                                                     })),
       node_(read_brain_clock(), config, brain_id, cluster_secrets.active.key,
             SecureRandom(generate_secret_key()).draw_integer(), *disk_, *this,
             {.idle_sync_interval = 1s}) {

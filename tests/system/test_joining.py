@@ -130,7 +130,7 @@ def test_refusal_names_its_cause(cluster: LocalCluster) -> None:
     foreign_path = create_joining_host(cluster, "foreign")
     (foreign_path.parent / "secrets/cluster.key").write_text("ab" * 32)
     assert "does not accept this host's cluster.key" in get_refusal(foreign_path)
-    assert 'differ from the cluster\'s 8, first at joint "elbow"' in get_refusal(
+    assert 'differ from the cluster\'s 6, first at joint "elbow"' in get_refusal(
         create_joining_host(cluster, "other_joints", JOINT_TABLE))
     config_path = create_joining_host(cluster, "valid")
     assert "id=1: a [[brains]] table has it" in get_refusal(config_path, "--id", 1)

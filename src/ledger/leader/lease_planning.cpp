@@ -1,5 +1,6 @@
 #include "ledger/leader/lease_planning.h"
 
+#include "ledger/leader/grant_addresses.h"
 #include "protocol/refusal.h"
 
 namespace fleetbrain {
@@ -31,17 +32,47 @@ const BrainConfig* find_missing_brain(const LeaderContext& context, const proto:
                                         : nullptr;
 }
 
+// Which of their addresses new grants name; see choose_grant_endpoint.
+struct AddressChoice {
+  std::optional<Endpoint> reference;
+  std::size_t skipped_count = 0;
+};
+
 // 0 if the brain can have no grant, or if the ledger stores no fingerprints yet.
-std::uint32_t compute_grant_fingerprint(const LeaderContext& context, BrainId brain_id) {
+std::uint32_t compute_grant_fingerprint(const LeaderContext& context, BrainId brain_id,
+                                        const AddressChoice& choice) {
   const BrainConfig* brain = find_addressable_brain(context, brain_id);
   return brain != nullptr && context.commands.get_ledger_version() >= kLedgerVersion4
-             ? context.grant_authority.compute_fingerprint(brain->robot_endpoint)
+             ? context.grant_authority.compute_fingerprint(
+                   choose_grant_endpoint(*brain, choice.reference, choice.skipped_count))
              : 0;
 }
 
+std::optional<Endpoint> find_granted_endpoint(const LeaderContext& context,
+                                              const proto::Lease& lease) {
+  const BrainConfig* brain = find_addressable_brain(context, BrainId{lease.brain_id()});
+  return brain != nullptr ? find_lease_endpoint(context.grant_authority, *brain, lease)
+                          : std::nullopt;
+}
+
 bool has_stale_grant(const LeaderContext& context, const proto::Lease& lease) {
-  const std::uint32_t fingerprint = compute_grant_fingerprint(context, BrainId{lease.brain_id()});
-  return lease.epoch() != 0 && fingerprint != 0 && fingerprint != lease.grant_fingerprint();
+  return lease.epoch() != 0 && context.commands.get_ledger_version() >= kLedgerVersion4 &&
+         find_addressable_brain(context, BrainId{lease.brain_id()}) != nullptr &&
+         !find_granted_endpoint(context, lease);
+}
+
+// New grants use the network of the owner's, unless the robot reports that it cannot use a grant
+// and that network may be the cause. The networks of two brains need not correspond, so every
+// second replacement of an unusable standby tries another one too.
+AddressChoice choose_addresses(const LeaderContext& context, const proto::SyncRequest& sync,
+                               const proto::Lease& owner, const proto::Lease& standby) {
+  if (sync.adopted_epoch() != owner.epoch() && sync.owner_unusable()) {
+    return {find_granted_endpoint(context, owner), 1};
+  }
+  if (sync.standby_unusable() && !sync.owner_unusable() && standby.epoch() % 2 == 0) {
+    return {find_granted_endpoint(context, owner), 1 + standby.epoch() / 2};
+  }
+  return {find_granted_endpoint(context, owner)};
 }
 
 bool lacks_usable_grant(const proto::SyncRequest& sync) {
@@ -67,14 +98,15 @@ void renew_stale_leases(const LeaderContext& context, const proto::SyncRequest& 
 }
 
 void copy_decision(const LeaderContext& context, const PlacementDecision& decision,
-                   proto::LeaseChange& change) {
+                   const AddressChoice& choice, proto::LeaseChange& change) {
   if (decision.new_owner) {
     change.set_new_owner_id(decision.new_owner->value);
-    change.set_owner_fingerprint(compute_grant_fingerprint(context, *decision.new_owner));
+    change.set_owner_fingerprint(compute_grant_fingerprint(context, *decision.new_owner, choice));
   }
   if (decision.new_standby) {
     change.set_new_standby_id(decision.new_standby->value);
-    change.set_standby_fingerprint(compute_grant_fingerprint(context, *decision.new_standby));
+    change.set_standby_fingerprint(
+        compute_grant_fingerprint(context, *decision.new_standby, choice));
   }
 }
 
@@ -83,9 +115,9 @@ void add_missing_grants(const LeaderContext& context, RobotId robot_id, std::uin
                         std::uint64_t standby_epoch, Reply& reply) {
   const proto::RobotRecord& robot = context.state.get_robots().get_robot(robot_id);
   const auto issue_grant = [&](const proto::Lease& lease, const BrainConfig& brain) {
-    return context.grant_authority.issue_grant(context.site_id, robot_id,
-                                               BootCount{robot.boot_count()}, Epoch{lease.epoch()},
-                                               brain.id, brain.robot_endpoint);
+    return context.grant_authority.issue_grant(
+        context.site_id, robot_id, BootCount{robot.boot_count()}, Epoch{lease.epoch()}, brain.id,
+        find_granted_endpoint(context, lease).value_or(brain.robot_endpoint));
   };
   if (const BrainConfig* brain = find_missing_brain(context, robot.owner(), active_epoch)) {
     *reply.mutable_active_grant() = issue_grant(robot.owner(), *brain);
@@ -107,7 +139,9 @@ void mirror_leases(BrainTime now, LeaderContext& context, RobotId robot_id) {
 proto::LeaseChange plan_boot_leases(BrainTime now, LeaderContext& context, RobotId robot_id) {
   context.placement.set_robot_brains(now, robot_id, {});
   proto::LeaseChange change;
-  copy_decision(context, context.placement.decide_placement(now, robot_id, {}), change);
+  const proto::Lease& previous_owner = context.state.get_robots().get_robot(robot_id).owner();
+  copy_decision(context, context.placement.decide_placement(now, robot_id, {}),
+                {find_granted_endpoint(context, previous_owner)}, change);
   return change;
 }
 
@@ -147,7 +181,8 @@ bool plan_sync_leases(BrainTime now, LeaderContext& context, const proto::RobotC
            call.has_brain_id() ? std::optional(BrainId{call.brain_id()}) : std::nullopt});
   renew_stale_leases(context, sync, *owner, *standby, decision);
   if (decision.new_owner || decision.new_standby) {
-    copy_decision(context, decision, *operation.mutable_lease_change());
+    copy_decision(context, decision, choose_addresses(context, sync, *owner, *standby),
+                  *operation.mutable_lease_change());
   }
   return decision.move_to_standby && !has_input_fault;
 }

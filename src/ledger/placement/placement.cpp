@@ -341,7 +341,7 @@ class Placement::Implementation {
       if (source.is_home()) {
         return advise_move(now, robot_id, draw_overflow_target(now, pool_, robot.joints, random_));
       }
-      return plan_return(now, robot_id, exceeds_zone_share(pool_, source));
+      return plan_return(now, robot_id);
     }
     const double level =
         is_urgent ? std::max(pool_.get_subset_load(), 1.0) : pool_.get_zone_load(source.zone_index);
@@ -351,26 +351,19 @@ class Placement::Implementation {
     const BrainView* target = is_due ? draw_target(now, pool_, robot.joints, source,
                                                    {level, is_urgent, excluded}, random_)
                                      : nullptr;
-    return target == nullptr || is_valid_pair(source, *target)
-               ? advise_move(now, robot_id, target)
-               : plan_return(now, robot_id, /*is_forced=*/false);
+    return target == nullptr || is_valid_pair(source, *target) ? advise_move(now, robot_id, target)
+                                                               : plan_return(now, robot_id);
   }
 
-  // Moves a robot to its standby at home. A full brain declines that, unless `is_forced`.
-  PlacementDecision plan_return(BrainTime now, RobotId robot_id, bool is_forced) {
-    RobotRecord& robot = robots_[robot_id];
+  // Moves a robot to its standby at home.
+  PlacementDecision plan_return(BrainTime now, RobotId robot_id) {
+    const RobotRecord& robot = robots_[robot_id];
     const BrainView& standby = pool_.get_brain(now, *robot.brains.standby);
     if (PoolView::get_health(now, standby) != BrainHealth::kHealthy ||
         !can_pass_through_home(pool_, pool_.get_brain(now, *robot.brains.owner))) {
       return {};
     }
-    const PlacementDecision decision = advise_move(now, robot_id, &standby);
-    if (!is_forced || standby.get_mean_load() < kZoneFillLoad) {
-      return decision;
-    }
-    const RobotBrains brains{standby.id, choose_standby(now, robot.joints, standby.id, {}, {})};
-    set_robot_brains(now, robot_id, brains);
-    return {.new_owner = brains.owner, .new_standby = brains.standby};
+    return advise_move(now, robot_id, &standby);
   }
 
   PlacementDecision advise_move(BrainTime now, RobotId robot_id, const BrainView* target) {

@@ -79,9 +79,4 @@ bool can_pass_through_home(const PoolView& pool, const BrainView& source) {
          demand_hz < source.get_mean_load() * home.totals.capacity_hz;
 }
 
-bool exceeds_zone_share(const PoolView& pool, const BrainView& source) {
-  const ZoneView& zone = pool.get_zones()[source.zone_index];
-  return !zone.is_allowed || (zone.totals.other_demand_hz > 0 && source.get_mean_load() > 1);
-}
-
 }  // namespace fleetbrain

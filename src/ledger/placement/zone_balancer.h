@@ -27,7 +27,4 @@ const BrainView* draw_overflow_target(BrainTime now, PoolView& pool,
 // Whether the home zone can take a robot of `source` on its way to a third brain.
 bool can_pass_through_home(const PoolView& pool, const BrainView& source);
 
-// Whether the site's robots overload the zone of `source` beyond the site's share.
-bool exceeds_zone_share(const PoolView& pool, const BrainView& source);
-
 }  // namespace fleetbrain
