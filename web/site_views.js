@@ -145,6 +145,19 @@ function describePolicyLimit({ required_horizon_ms: horizon, max_rate_hz: maxRat
   return maxRate ? [`The policy's call time limits the rate to ${formatRate(maxRate)} Hz.`] : [];
 }
 
+/** @param {SiteStatus} status A site with only its home zone gets no table. */
+function renderZones({ zones = [] }) {
+  return zones.length < 2 ? [] : [createTable(
+    ["Zone", "Brains", "Desired", "Arms", "Demand", "Capacity", "Round trip"],
+    zones.map((zone) => [
+      `${zone.name || "default"}${zone.home ? " (home)" : ""}`, formatNumber(zone.brains),
+      zone.desired_brains.toFixed(1), formatNumber(zone.site_robots),
+      `${formatNumber(Math.round(zone.demand_hz))} Hz`,
+      `${formatNumber(Math.round(zone.capacity_hz))} Hz`,
+      zone.round_trip_ms === null ? "" : `${zone.round_trip_ms.toFixed(0)} ms`,
+    ]))];
+}
+
 /** @param {SiteStatus} status */
 export function renderBrains(status) {
   const { brains } = status;
@@ -164,6 +177,7 @@ export function renderBrains(status) {
     .flatMap(describePolicyLimit).slice(0, 1).map((text) => createNote(text));
   return [
     createRow(legend),
+    ...renderZones(status),
     ...createExpandableTable("brains", ["Brain", "State", "Load", "Working", "Idle", "Shed"], rows),
     createNote(`Demand ${formatNumber(Math.round(status.demand_hz))} Hz.`,
       status.rate_hz === null ? "" : ` Working arms get ${formatRate(status.rate_hz)} Hz.`,

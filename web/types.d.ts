@@ -59,6 +59,10 @@ interface SiteStatus {
   quarantined_robots: number;
   suspended_robots: number;
   robots: ModeCounts;
+  zones?: {
+    name: string; home: boolean; brains: number; desired_brains: number; site_robots: number;
+    demand_hz: number; capacity_hz: number; round_trip_ms: number | null;
+  }[];
   access_points: { name: string; robots: ModeCounts; link?: AccessPointLink }[];
   brains: Brain[];
   history: Sample[];
