@@ -16,7 +16,6 @@ import time
 if not os.environ.get("CASE_HAS_NETWORK_NAMESPACE"):
     os.environ["CASE_HAS_NETWORK_NAMESPACE"] = "1"
     os.execvp("unshare", ["unshare", "--net", sys.executable, *sys.argv])
-subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 
 from case_harness import finish_case, require_condition, wait_until
 from cluster_harness import ARM_HEADER, Cluster
@@ -37,6 +36,7 @@ def run_ip(arguments, launcher=()):
     subprocess.run([*launcher, "ip", *arguments.split()], check=True)
 
 
+run_ip("link set lo up")
 cluster = Cluster(3)
 robot_host = cluster.start_process("robot-host", "unshare", "--net", "sleep", 90)
 time.sleep(0.5)
