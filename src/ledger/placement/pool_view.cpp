@@ -1,6 +1,7 @@
 #include "ledger/placement/pool_view.h"
 
 #include <cmath>
+#include <limits>
 
 #include "ledger/placement/site_selector.h"
 #include "ledger/placement/site_subset.h"
@@ -313,6 +314,13 @@ void PoolView::refresh_zones(BrainTime now) {
   subset_load_ =
       total.healthy_capacity_hz > 0 ? total.healthy_demand_hz / total.healthy_capacity_hz : 0;
   zones_.sort_zones();
+  for (ZoneView* zone : zones_.get_ordered_zones()) {
+    // Robots that a zone cannot take for now go to the next one.
+    zone->max_allotted_hz =
+        zone->is_home
+            ? std::numeric_limits<double>::infinity()
+            : (zone->placed_count + 2 * zone->move_limiter.get_rate_hz(now)) * robot_demand_hz_;
+  }
   const double shedding_load =
       min_demand_hz > 0 ? std::max(kMaxMinRateLoad * demand_hz / min_demand_hz, 1.0) : 1;
   if (allot_demand(zones_.get_ordered_zones(), placed_count * robot_demand_hz_, shedding_load)) {

@@ -96,7 +96,7 @@ class PoolView {
   [[nodiscard]] double get_subset_load() const { return subset_load_; }
   // The same for those in one zone.
   [[nodiscard]] double get_zone_load(std::size_t zone_index) const;
-  // Whether the site's demand has recently exceeded kZoneFillLoad of all its zones.
+  // Whether the site's demand has recently come close to the capacity of all its zones.
   [[nodiscard]] bool lacks_capacity(BrainTime now) const { return now < shortage_end_time_; }
   // The mean demand of this site's robots.
   [[nodiscard]] double get_robot_demand_hz() const { return robot_demand_hz_; }

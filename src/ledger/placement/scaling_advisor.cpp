@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <limits>
-#include <ranges>
+#include <numeric>
 #include <utility>
 #include <vector>
 
@@ -21,6 +21,48 @@ constexpr Duration kOutageTolerance = 2s;
 // A zone counts as having met a request if it supplies this fraction of it.
 constexpr double kMinSupplyFraction = 0.9;
 constexpr double kUnlimitedHz = std::numeric_limits<double>::infinity();
+
+// A zone that can be asked for brains.
+struct Supplier {
+  double distance = 0;  // The round trip, in request periods.
+  double max_capacity_hz = 0;
+};
+
+// Splits `total_hz` over the suppliers, and raises each of `capacities_hz` to its part. Zones
+// within one request period of the nearest share it, so that the loss of one leaves the others'
+// brains.
+void raise_capacities(const std::vector<Supplier>& suppliers, double total_hz,
+                      std::vector<double>& capacities_hz) {
+  std::vector<double> parts_hz(suppliers.size());
+  for (std::size_t round = 0; round < suppliers.size() && total_hz > 0; ++round) {
+    std::vector<double> weights(suppliers.size());
+    std::optional<double> min_distance;
+    for (std::size_t index = 0; index < suppliers.size(); ++index) {
+      if (parts_hz[index] < suppliers[index].max_capacity_hz) {
+        min_distance = min_distance.value_or(suppliers[index].distance);
+        weights[index] = std::clamp(1 - (suppliers[index].distance - *min_distance), 0.0, 1.0);
+      }
+    }
+    const double hz_per_weight =
+        total_hz / std::max(std::reduce(weights.begin(), weights.end()), 1.0);
+    for (std::size_t index = 0; index < suppliers.size(); ++index) {
+      const double part_hz = std::min(parts_hz[index] + weights[index] * hz_per_weight,
+                                      suppliers[index].max_capacity_hz);
+      total_hz -= part_hz - std::exchange(parts_hz[index], part_hz);
+      capacities_hz[index] = std::max(capacities_hz[index], part_hz);
+    }
+  }
+}
+
+// The capacity of `brains` on which the site can count.
+double compute_supply_hz(const BrainTotals& brains) {
+  return brains.compute_available_hz(kZoneFillLoad) / kZoneFillLoad;
+}
+
+// Keeps the time since which a condition has held.
+void update_start_time(BrainTime now, bool holds, std::optional<BrainTime>& start_time) {
+  start_time = holds ? std::optional(start_time.value_or(now)) : std::nullopt;
+}
 
 // The site's demand at the nominal rate. While tasks wait for capacity, it includes the idle robots
 // that would take them.
@@ -61,80 +103,91 @@ double ScalingAdvisor::forecast_demand(BrainTime now, Duration lead_time) const 
                   (means_hz[0] + means_hz[1]) / 2);
 }
 
-double ScalingAdvisor::update_supply(BrainTime now, const ZoneView& zone, Duration start_delay,
-                                     Request& request) {
+void ScalingAdvisor::update_supply(BrainTime now, const ZoneView& zone, bool is_site_short,
+                                   Request& request) {
   const BrainTotals& joined = zone.joined_totals;
-  const double supply_hz = joined.compute_available_hz(kZoneFillLoad) / kZoneFillLoad;
   const int previous_count = std::exchange(request.brain_count, joined.brain_count);
+  const bool has_grown = joined.brain_count > previous_count;
+  request.supply_hz = compute_supply_hz(joined);
   if (joined.brain_count > 0) {
     request.brain_hz = joined.capacity_hz / joined.brain_count;
   }
+  // Only a rise from a met request times a start: a later brain may be that of an earlier request.
+  if (has_grown && request.start_time && !request.outage_time) {
+    measured_lead_time_ = std::max(now - *request.start_time, measured_lead_time_.value_or(0s) / 2);
+  }
+  const bool is_met = request.supply_hz >= request.capacity_hz;
+  update_start_time(now, !is_met && !has_grown && (request.start_time || request.was_met),
+                    request.start_time);
+  request.was_met = is_met;
   // An empty zone from which nothing is requested has been scaled to zero.
-  if (joined.brain_count > 0 || request.capacity_hz <= 0 ||
-      (previous_count == 0 && request.reachable_time >= request.supply_time)) {
-    request.reachable_time = now;
-  }
-  if (supply_hz >= kMinSupplyFraction * request.capacity_hz ||
-      joined.brain_count > previous_count || (joined.brain_count == 0 && previous_count > 0)) {
-    request.supply_time = now;
-  }
-  const bool has_failed = now - request.reachable_time > kOutageTolerance ||
-                          now - request.supply_time > start_delay + 2 * kReactionDelay;
-  return has_failed ? supply_hz : kUnlimitedHz;
+  update_start_time(now,
+                    joined.brain_count == 0 && request.capacity_hz > 0 &&
+                        (previous_count > 0 || request.outage_time),
+                    request.outage_time);
+  // The site's part of a zone varies, so a shortfall counts only if it leaves the site short.
+  update_start_time(now,
+                    request.supply_hz < kMinSupplyFraction * request.capacity_hz && !has_grown &&
+                        (is_site_short || request.shortage_time),
+                    request.shortage_time);
 }
 
 void ScalingAdvisor::record_sample(BrainTime now, const PoolView& pool,
                                    std::uint64_t queued_task_count) {
   const ClusterConfig& config = pool.get_directory().get_config();
-  const std::vector<ZoneView*>& zones = pool.get_zones().get_ordered_zones();
-  const BrainTotals& home = zones.front()->totals;
-  const double typical_brain_hz = home.capacity_hz / std::max(home.brain_count, 1);
   samples_.push_back({now, measure_demand(now, pool, queued_task_count)});
   while (now - samples_.front().time >= kWindowCount * kWindowDuration) {
     samples_.pop_front();
   }
-  const Duration start_delay = config.scaling.start_delay;
-  const double required_hz = forecast_demand(now, start_delay + kReactionDelay) / kZoneFillLoad;
+  const Duration max_lead_time = config.scaling.start_delay + kReactionDelay;
+  const double demand_hz = forecast_demand(
+      now,
+      std::clamp(measured_lead_time_.value_or(max_lead_time), max_lead_time / 2, max_lead_time));
+
+  const std::vector<ZoneView*>& zones = pool.get_zones().get_ordered_zones();
+  const BrainTotals& home = zones.front()->totals;
   std::map<std::string, Request> requests;
-  std::vector<std::pair<Request*, double>> limits;  // Of the zones that can grow, nearest first.
+  std::vector<Request*> ordered_requests;
+  std::vector<Supplier> unlimited;
+  std::vector<Supplier> without_failed;       // Limits those that have had the time to recover.
+  std::vector<Supplier> without_unreachable;  // Also those that may be back soon.
   double listed_hz = 0;
   for (const ZoneView* zone : zones) {
-    const BrainTotals& joined = zone->joined_totals;
-    const BrainTotals listed{
-        .capacity_hz = zone->totals.capacity_hz - joined.capacity_hz,
-        .other_demand_hz = zone->totals.other_demand_hz - joined.other_demand_hz,
-        .share_hz = zone->totals.share_hz - joined.share_hz};
-    listed_hz += listed.compute_available_hz(kZoneFillLoad) / kZoneFillLoad;
-    if (zone->has_joined_brains) {
-      const auto previous = requests_.find(zone->name);
-      Request& request = requests[zone->name] =
-          previous != requests_.end() ? previous->second : Request{.brain_hz = typical_brain_hz};
-      limits.emplace_back(&request, update_supply(now, *zone, start_delay, request));
+    listed_hz += compute_supply_hz(zone->totals - zone->joined_totals);
+    if (!zone->has_joined_brains) {
+      continue;
     }
+    const auto previous = requests_.find(zone->name);
+    Request& request = requests[zone->name] =
+        previous != requests_.end()
+            ? previous->second
+            : Request{.brain_hz = home.capacity_hz / std::max(home.brain_count, 1)};
+    update_supply(now, *zone, pool.lacks_capacity(now), request);
+    const bool has_failed =
+        now - request.shortage_time.value_or(now) > max_lead_time + kReactionDelay;
+    const bool is_unreachable = now - request.outage_time.value_or(now) > kOutageTolerance;
+    const double distance = to_seconds(zone->round_trip) * config.control.rate_hz;
+    ordered_requests.push_back(&request);
+    unlimited.push_back({distance, kUnlimitedHz});
+    without_failed.push_back({distance, has_failed ? request.supply_hz : kUnlimitedHz});
+    without_unreachable.push_back(
+        {distance, has_failed || is_unreachable ? request.supply_hz : kUnlimitedHz});
   }
-  // A zone that has failed is still asked for its part, so that it can recover.
-  double missing_hz = std::max(required_hz - listed_hz, 0.0);
-  Request* largest_request = nullptr;
-  for (const auto& [request, limit_hz] : limits) {
-    request->capacity_hz = missing_hz;
-    missing_hz -= std::min(missing_hz, limit_hz);
-    if (limit_hz == kUnlimitedHz && largest_request == nullptr) {
-      largest_request = request;
-    } else if (limit_hz == kUnlimitedHz) {
-      // The reserve for the loss of the largest zone.
-      const double min_required_hz =
-          required_hz * config.control.min_rate_hz / config.control.rate_hz;
-      request->capacity_hz = std::max(
-          min_required_hz - (std::max(required_hz, listed_hz) - largest_request->capacity_hz), 0.0);
-      largest_request->capacity_hz -= std::min(request->capacity_hz, largest_request->capacity_hz);
-      for (const auto& [farther_request, unused] : limits | std::views::reverse) {
-        if (farther_request == request) {
-          break;
-        }
-        farther_request->capacity_hz = 0;
-      }
-      break;
-    }
+
+  // Each zone is asked for the most that any of these plans needs from it. The first one keeps the
+  // request to a failed zone, so that it can recover.
+  std::vector<double> capacities_hz(ordered_requests.size());
+  raise_capacities(unlimited, demand_hz / kZoneFillLoad - listed_hz, capacities_hz);
+  raise_capacities(without_failed, demand_hz / kZoneFillLoad - listed_hz, capacities_hz);
+  raise_capacities(without_unreachable, demand_hz - listed_hz, capacities_hz);
+  const double min_demand_hz = demand_hz * config.control.min_rate_hz / config.control.rate_hz;
+  for (std::size_t lost_index = 0; lost_index < capacities_hz.size(); ++lost_index) {
+    std::vector<Supplier> remaining = without_failed;
+    remaining[lost_index].max_capacity_hz = 0;
+    raise_capacities(remaining, min_demand_hz / kZoneFillLoad - listed_hz, capacities_hz);
+  }
+  for (std::size_t index = 0; index < capacities_hz.size(); ++index) {
+    ordered_requests[index]->capacity_hz = capacities_hz[index];
   }
   requests_ = std::move(requests);
 }

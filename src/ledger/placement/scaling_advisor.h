@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -24,21 +25,24 @@ class ScalingAdvisor {
     BrainTime time;
     double demand_hz = 0;
   };
+  // The request to one zone whose brains join. Capacities are the site's part of the brains'.
   struct Request {
-    double brain_hz = 0;     // The capacity of one brain.
+    double brain_hz = 0;     // Of one brain.
     double capacity_hz = 0;  // Requested.
-    int brain_count = 0;     // At the last sample.
-    BrainTime supply_time;   // When the zone last met the request, or grew.
-    BrainTime reachable_time;
+    double supply_hz = 0;
+    int brain_count = 0;
+    std::optional<BrainTime> outage_time;    // Since when none of its brains reports.
+    std::optional<BrainTime> shortage_time;  // Since when it has fallen short, and has not grown.
+    std::optional<BrainTime> start_time;     // Since when a further brain is awaited.
+    bool was_met = true;                     // At the last sample.
   };
 
   [[nodiscard]] double forecast_demand(BrainTime now, Duration lead_time) const;
-  // The most capacity that the zone can be expected to supply.
-  static double update_supply(BrainTime now, const ZoneView& zone, Duration start_delay,
-                              Request& request);
+  void update_supply(BrainTime now, const ZoneView& zone, bool is_site_short, Request& request);
 
   std::deque<Sample> samples_;
   std::map<std::string, Request> requests_;
+  std::optional<Duration> measured_lead_time_;  // From a request to the brain's first report.
 };
 
 }  // namespace fleetbrain

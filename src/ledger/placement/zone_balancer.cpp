@@ -47,7 +47,12 @@ bool draw_zone_departure(const PoolView& pool, const BrainView& source, Random& 
       excess_count <= count_tolerated_robots(pool, zone)) {
     return false;
   }
-  return random.draw_bernoulli(kRebalancingGain * excess_count / zone.placed_count);
+  // The robots of the zone's fuller brains leave first, which saves moves within the zone.
+  const double zone_fraction = excess_count / zone.placed_count;
+  const double brain_fraction = (source.get_mean_load() - pool.get_zone_load(source.zone_index)) /
+                                std::max(source.placed_count * source.load_per_robot, 1e-6);
+  return random.draw_bernoulli(kRebalancingGain *
+                               std::clamp(zone_fraction + brain_fraction, zone_fraction / 4, 1.0));
 }
 
 const BrainView* draw_overflow_target(BrainTime now, PoolView& pool,

@@ -13,6 +13,12 @@ constexpr double kFailureDivisor = 8;
 constexpr double kRateIncreaseHz = 1.4;
 constexpr Duration kIdleDoublingTime = 3s;
 constexpr Duration kMaxBurstDuration = 250ms;
+// Above the load that an autoscaler keeps.
+constexpr double kShortageLoad = (kZoneFillLoad + 1) / 2;
+
+double compute_limit_hz(const ZoneView& zone, double load) {
+  return std::min(zone.totals.compute_available_hz(load), zone.max_allotted_hz);
+}
 
 }  // namespace
 
@@ -22,6 +28,11 @@ BrainTotals& BrainTotals::operator+=(const BrainTotals& other) {
   other_demand_hz += other.other_demand_hz;
   share_hz += other.share_hz;
   return *this;
+}
+
+BrainTotals BrainTotals::operator-(const BrainTotals& other) const {
+  return {brain_count - other.brain_count, capacity_hz - other.capacity_hz,
+          other_demand_hz - other.other_demand_hz, share_hz - other.share_hz};
 }
 
 double BrainTotals::compute_available_hz(double load) const {
@@ -46,6 +57,11 @@ void MoveLimiter::record_move() {
   rate_hz_ += kRateIncreaseHz;
 }
 
+double MoveLimiter::get_rate_hz(BrainTime now) {
+  refill_tokens(now);
+  return rate_hz_;
+}
+
 bool MoveLimiter::allows_move(BrainTime now) {
   refill_tokens(now);
   return token_count_ >= 1;
@@ -59,9 +75,7 @@ bool allot_demand(std::span<ZoneView* const> zones, double demand_hz, double she
   // Raises the selected zones towards `load`, each by the same fraction of its distance.
   const auto fill_zones = [&](double load, const auto& is_selected) {
     const auto compute_increase_hz = [&](const ZoneView& zone) {
-      return is_selected(zone)
-                 ? std::max(zone.totals.compute_available_hz(load) - zone.allotted_hz, 0.0)
-                 : 0;
+      return is_selected(zone) ? std::max(compute_limit_hz(zone, load) - zone.allotted_hz, 0.0) : 0;
     };
     double increase_hz = 0;
     for (const ZoneView* zone : zones) {
@@ -74,13 +88,14 @@ bool allot_demand(std::span<ZoneView* const> zones, double demand_hz, double she
     remaining_hz = std::max(remaining_hz - increase_hz, 0.0);
   };
   for (ZoneView* zone : zones) {
-    zone->allotted_hz = std::min(zone->totals.compute_available_hz(kZoneFillLoad), remaining_hz);
+    zone->allotted_hz = std::min(compute_limit_hz(*zone, kZoneFillLoad), remaining_hz);
     remaining_hz -= zone->allotted_hz;
   }
+  const auto select_all = [](const ZoneView&) { return true; };
+  fill_zones(kShortageLoad, select_all);
   if (remaining_hz <= 0) {
     return false;
   }
-  const auto select_all = [](const ZoneView&) { return true; };
   fill_zones(1, select_all);
   fill_zones(shedding_load, [&](const ZoneView& zone) {
     return zone.is_home || zone.totals.share_hz >= kMinExclusiveShare * zone.totals.capacity_hz;

@@ -9,7 +9,7 @@
 namespace fleetbrain {
 
 // A zone is filled to this load before a farther one is used, and an autoscaler aims for it.
-inline constexpr double kZoneFillLoad = 0.85;
+inline constexpr double kZoneFillLoad = 0.87;
 
 // Sums over brains that report to a site and can serve.
 struct BrainTotals {
@@ -19,6 +19,7 @@ struct BrainTotals {
   double share_hz = 0;         // The part of capacity_hz to which the site is entitled.
 
   BrainTotals& operator+=(const BrainTotals& other);
+  BrainTotals operator-(const BrainTotals& other) const;
   // The site's demand that fits at `load`: what other sites leave, or its share if that is more.
   [[nodiscard]] double compute_available_hz(double load) const;
 };
@@ -30,6 +31,7 @@ class MoveLimiter {
   void record_failure(BrainTime now);
   [[nodiscard]] bool allows_move(BrainTime now);
   void record_move();
+  [[nodiscard]] double get_rate_hz(BrainTime now);
 
  private:
   static constexpr double kMaxRateHz = 4096;
@@ -49,11 +51,12 @@ struct ZoneView {
   bool has_joined_brains = false;  // Now, or earlier in this term.
   BrainTime last_brain_time;       // When the zone last had a brain in the directory.
   BrainTotals totals;
-  BrainTotals joined_totals;  // The part of `totals` that is on joined brains.
-  double demand_hz = 0;       // Of all sites, as reported.
-  Duration round_trip{};      // The mean over the brains; 0 until measured.
-  int placed_count = 0;       // This site's robots whose owner is in the zone.
-  double allotted_hz = 0;     // The part of this site's demand that the zone should carry.
+  BrainTotals joined_totals;   // The part of `totals` that is on joined brains.
+  double demand_hz = 0;        // Of all sites, as reported.
+  Duration round_trip{};       // The mean over the brains; 0 until measured.
+  int placed_count = 0;        // This site's robots whose owner is in the zone.
+  double allotted_hz = 0;      // The part of this site's demand that the zone should carry.
+  double max_allotted_hz = 0;  // What move_limiter lets it reach soon.
   MoveLimiter move_limiter;
 
   // The zone's load once it carries allotted_hz.
@@ -64,7 +67,7 @@ struct ZoneView {
 
 // Sets allotted_hz. `zones` is ordered from near to far, and each is filled to kZoneFillLoad in
 // turn. Above that, all fill equally, but a zone that other sites may use is overloaded only once
-// the home zone would shed, at `shedding_load`. Returns whether the demand exceeds kZoneFillLoad.
+// the home zone would shed, at `shedding_load`. Returns whether the site lacks capacity.
 bool allot_demand(std::span<ZoneView* const> zones, double demand_hz, double shedding_load);
 
 }  // namespace fleetbrain
