@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "server/peer/peer_query.h"
 #include "server/peer/peer_receiver.h"
 #include "server/peer/peer_sender.h"
 
@@ -68,6 +69,38 @@ class PeerTransportTest : public testing::Test {
                           messages.emplace_back(message);
                         }};
 };
+
+TEST_F(PeerTransportTest, JoinedPeersAreReachedAndThenForgotten) {
+  sender.update_config(std::make_shared<ClusterConfig>(), 30s);
+  // The entries are about to expire, so that the test need not wait for their lifetime.
+  const BrainTime announcement_time = read_brain_clock() - BrainDirectory::kEntryLifetime;
+  sender.record_joined_peer(read_brain_clock(), kReceiverId, receiver.get_endpoint());
+  sender.send_message(kReceiverId, "reply");
+  for (std::uint32_t id = 100; id < 120; ++id) {
+    sender.record_joined_peer(announcement_time, BrainId{id}, receiver.get_endpoint());
+    sender.send_message(BrainId{id}, "reply");
+  }
+  ASSERT_TRUE(wait_until([&] { return !messages.empty() && sender.get_peer_count() == 1; }));
+  EXPECT_THAT(messages, testing::ElementsAre("reply"));
+  EXPECT_EQ(sender.get_counters().connection_failure_count, 0);
+}
+
+TEST_F(PeerTransportTest, QueryIsAnsweredOnlyWithTheSecret) {
+  const auto run_query = [&](const ClusterSecrets& secrets) {
+    std::optional<PeerQueryResult> result;
+    query_peer(loop, receiver.get_endpoint(), kSenderId, secrets, "request", 30s,
+               [&](PeerQueryResult answer) { result = std::move(answer); });
+    EXPECT_TRUE(wait_until([&] { return result.has_value(); }));
+    return result.value_or(PeerQueryResult{});
+  };
+  EXPECT_EQ(run_query(secret).status, PeerQueryResult::Status::kUnanswered);
+
+  const std::string suffix(1 << 20, 'x');
+  receiver.set_query_handler(
+      [&](std::string_view request) { return std::string(request) + suffix; });
+  EXPECT_EQ(run_query(secret).text, "request" + suffix);
+  EXPECT_EQ(run_query(generate_secret_key()).status, PeerQueryResult::Status::kRefused);
+}
 
 TEST_F(PeerTransportTest, DeliversMessagesOfAllSizesInOrder) {
   std::vector<std::string> expected_messages = {std::string(5 << 20, 'x'), ""};
