@@ -8,8 +8,8 @@ import pytest
 
 from local_cluster import run_fleetbrain
 
-HOSTS = ",".join(["127.0.0.1/north_edge"] * 3 + ["127.0.0.2@7/south_edge"] * 3 +
-                 ["127.0.0.3/region"] * 2)
+HOSTS = ",".join([f"127.0.1.{number}/north_edge" for number in (1, 2, 3)] +
+                 ["127.0.2.1@7/south_edge"] * 3 + ["127.0.3.1/region"] * 2)
 
 
 @pytest.fixture
