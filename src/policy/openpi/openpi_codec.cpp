@@ -202,6 +202,19 @@ Result<> encode_openpi_observation(const OpenpiSettings& settings, const PolicyI
   return {};
 }
 
+Result<> check_openpi_metadata(std::string_view message) {
+  // The encodings of nil, false and 0.
+  constexpr std::array<std::string_view, 3> kFalseValues = {"\xc0", "\xc2", {"\0", 1}};
+  const std::string_view value = find_value(consume_value(message), "needs_session_id");
+  if (value.empty() || std::ranges::count(kFalseValues, value) > 0) {
+    return {};
+  }
+  return Error{
+      "the server announces needs_session_id, so its model keeps a history of one robot. All "
+      "robots "
+      "share this connection, and their histories would mix: serve a model without a history"};
+}
+
 Result<ActionMatrix> decode_openpi_actions(std::string_view message) {
   const std::string_view reply = consume_value(message);
   if (reply.empty() || !message.empty()) {

@@ -22,6 +22,9 @@ struct ActionMatrix {
 Result<> encode_openpi_observation(const OpenpiSettings& settings, const PolicyInput& input,
                                    std::string& message);
 
+// Fails if the server's first message announces that its model keeps a history of observations.
+Result<> check_openpi_metadata(std::string_view message);
+
 // Reads the two-dimensional array `actions` of a reply, and ignores its other keys.
 Result<ActionMatrix> decode_openpi_actions(std::string_view message);
 

@@ -62,12 +62,13 @@ Result<std::string> read_authorization(const std::filesystem::path& api_key_path
 OpenpiPolicy::OpenpiPolicy(OpenpiSettings settings, OpenpiServer server, std::size_t joint_count)
     : settings_(std::move(settings)), server_(std::move(server)), joint_count_(joint_count) {}
 
-// The server's first message is metadata, which the adapter ignores.
 Result<> OpenpiPolicy::connect_server(BrainTime deadline) {
   const Result<std::string> authorization = read_authorization(settings_.api_key_path);
   RETURN_IF_ERROR(authorization);
   RETURN_IF_ERROR(client_.open_connection(server_, *authorization, settings_.ca_path, deadline));
-  RETURN_IF_ERROR(client_.receive_message(deadline));
+  const Result<WebsocketClient::Message> metadata = client_.receive_message(deadline);
+  RETURN_IF_ERROR(metadata);
+  RETURN_IF_ERROR(check_openpi_metadata(metadata->bytes));
   last_reply_time_ = read_brain_clock();
   return {};
 }

@@ -72,6 +72,23 @@ TEST_F(OpenpiPolicyTest, SkipsElapsedActionsAndStartsAtTheCommittedMotion) {
   EXPECT_THAT(std::vector(chunk.velocities.begin() + 1, chunk.velocities.end()), testing::Each(0));
 }
 
+TEST_F(OpenpiPolicyTest, RefusesAServerThatKeepsHistory) {
+  const StandInServer history_server({"--keeps-history"});
+  policy.emplace(settings, history_server.address, /*joint_count=*/2);
+  EXPECT_THAT(get_error(policy->warm_up()), HasSubstr("needs_session_id"));
+  // Served, the second robot's actions would come from the mean of both robots' images.
+  for (const char pixel : {char{75}, char{25}}) {
+    EXPECT_THAT(run_input(make_input("pick", pixel)), HasSubstr("needs_session_id"));
+    EXPECT_THAT(chunk.velocities, testing::IsEmpty());
+  }
+}
+
+TEST_F(OpenpiPolicyTest, RefusesAServerThatKeepsHistoryAfterAReconnection) {
+  start_policy();
+  ASSERT_EQ(run_input(make_input("keep history")), "");
+  EXPECT_THAT(run_input(make_input("raise")), HasSubstr("needs_session_id"));
+}
+
 TEST_F(OpenpiPolicyTest, IdleArmStopsWithinItsAccelerationLimit) {
   settings.joints[0].max_acceleration = 1;
   start_policy();

@@ -1,7 +1,7 @@
 """A server that speaks openpi's protocol, with a model whose behaviour the prompt chooses.
 
-Usage: openpi_stand_in.py [--secrets-directory DIRECTORY] [HOST PORT]
-With that option it uses TLS, and requires API_KEY as a proxy in front of openpi would.
+Usage: openpi_stand_in.py [--keeps-history] [--secrets-directory DIRECTORY] [HOST PORT]
+With a secrets directory it uses TLS, and requires API_KEY as a proxy in front of openpi would.
 Without a port it takes a free loopback port, and writes it as five digits to descriptor 3.
 """
 
@@ -45,6 +45,7 @@ class StandInModel:
     is_broken = False
     has_diverged = False
     needs_image = False
+    keeps_history = False
 
     def infer(self, observation: dict[str, Any]) -> dict[str, Any]:
         """Row i is the state plus (i + 1) times the last pixel / 100, and one extra column."""
@@ -56,6 +57,7 @@ class StandInModel:
         state = observation["state"]
         image = observation["images"]["wrist"]
         assert state.dtype == np.float32 and image.dtype == np.uint8 and image.ndim == 3
+        StandInModel.keeps_history |= prompt == "keep history"
         StandInModel.is_broken |= prompt == "break"
         if prompt == "raise" or self.is_broken:
             raise RuntimeError("out of accelerator memory")
@@ -87,11 +89,34 @@ def decode_array(value: dict[Any, Any]) -> Any:
     return np.frombuffer(value[b"data"], value[b"dtype"]).reshape(value[b"shape"])
 
 
+class Session:
+    """The history of one connection, as in vLLM-Omni's entrypoints/openpi/connection.py.
+
+    An observation without a session_id continues the current session, and another id resets it.
+    The model sees the mean of the session's last two frames.
+    """
+
+    def __init__(self) -> None:
+        self.session_id = "default"
+        self.frames: list[Any] = []
+
+    def apply_history(self, observation: dict[str, Any]) -> None:
+        session_id = observation.pop("session_id", self.session_id)
+        earlier_frames = self.frames[-1:] if session_id == self.session_id else []
+        self.session_id, self.frames = session_id, [*earlier_frames, observation["images"]["wrist"]]
+        observation["images"]["wrist"] = np.mean(self.frames, axis=0).astype(np.uint8)
+
+
 async def handle_connection(connection: WebSocketServerProtocol) -> None:
+    session = Session() if StandInModel.keeps_history else None
     try:
-        await connection.send(msgpack.packb({}))
+        await connection.send(msgpack.packb(
+            {"image_resolution": [224, 224], "needs_session_id": session is not None}))
         async for message in connection:
-            result = StandInModel().infer(msgpack.unpackb(message, object_hook=decode_array))
+            observation = msgpack.unpackb(message, object_hook=decode_array)
+            if session:
+                session.apply_history(observation)
+            result = StandInModel().infer(observation)
             await connection.send(msgpack.packb(result, default=encode_array))
     except ConnectionClosed:
         pass
@@ -116,10 +141,12 @@ def make_tls_options(secrets_directory: str) -> dict[str, Any]:
 
 async def run_server() -> None:
     parser = argparse.ArgumentParser()
+    parser.add_argument("--keeps-history", action="store_true")
     parser.add_argument("--secrets-directory")
     parser.add_argument("host", nargs="?", default="127.0.0.1")
     parser.add_argument("port", nargs="?", type=int, default=0)
     arguments = parser.parse_args()
+    StandInModel.keeps_history = arguments.keeps_history
     options = make_tls_options(arguments.secrets_directory) if arguments.secrets_directory else {}
     async with serve(handle_connection, arguments.host, arguments.port, compression=None,
                      max_size=None, **options) as server:
