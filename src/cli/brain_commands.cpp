@@ -148,8 +148,12 @@ void add_brain_commands(CLI::App& app, const GlobalOptions& options) {
   brain.require_subcommand(0, 1);
   const CLI::Option* id = brain.add_option("--id", arguments->brain.brain_id.value, "Brain to run");
   brain.add_option("--data-directory", arguments->data_directory, "Where it keeps its replicas");
-  brain.add_flag("--isolate-policy", arguments->brain.isolates_policy,
-                 "Hide the secrets and the data directories from a Python policy");
+  brain.add_flag("--no-isolate-policy", arguments->brain.exposes_secrets,
+                 "Let a Python policy read the secrets and the data directories");
+  brain
+      .add_flag("--isolate-policy", arguments->brain.freezes_ancestors,
+                "Also hide secrets that appear later, by freezing their parent directories")
+      ->excludes("--no-isolate-policy");
   brain.add_option("--listen-robot", arguments->robot_address, "In place of robot_address");
   brain.add_option("--listen-peer", arguments->peer_address, "In place of peer_address");
   brain.add_option("--listen-api", arguments->api_address, "In place of api_address");

@@ -116,13 +116,13 @@ class BrainServer {
       announce_endpoints((*socket)->get_endpoint());
     }
     ChunkServiceOptions options{cluster_, brain.id, config_.cluster_secrets, *std::move(socket)};
-    std::vector<std::filesystem::path> hidden_directories;
-    if (options_.isolates_policy) {
-      hidden_directories = {config_.file.get_secrets_directory(), options_.data_directory};
-      std::erase(hidden_directories, std::filesystem::path());
+    IsolationSettings isolation{.freezes_ancestors = options_.freezes_ancestors};
+    if (!options_.exposes_secrets) {
+      isolation.directories = {config_.file.get_secrets_directory(), options_.data_directory};
+      std::erase(isolation.directories, std::filesystem::path());
     }
     for (std::size_t index = 0; index < brain.worker_count; ++index) {
-      auto policy = create_policy(config_.file, brain.id, index, hidden_directories);
+      auto policy = create_policy(config_.file, brain.id, index, isolation);
       RETURN_IF_ERROR(policy);
       options.policies.push_back(*std::move(policy));
     }

@@ -16,7 +16,8 @@ struct BrainOptions {
   BrainId brain_id;
   std::filesystem::path data_directory;
   std::optional<JoinOptions> join;  // Replaces brain_id and data_directory.
-  bool isolates_policy = false;     // Hides the secrets and the data from a policy's processes.
+  bool exposes_secrets = false;     // To a policy's processes, and the data too.
+  bool freezes_ancestors = false;   // See IsolationSettings.
   // Each replaces the configured address as the one to listen on.
   std::optional<Endpoint> robot_listen_endpoint;
   std::optional<Endpoint> peer_listen_endpoint;

@@ -33,15 +33,15 @@ DecodingLimits get_decoding_limits(const ConfigFile& config, BrainId brain_id) {
                                  config.cluster.find_brain(brain_id)->worker_count);
 }
 
-Result<std::unique_ptr<Policy>> create_policy(
-    const ConfigFile& config, BrainId brain_id, std::size_t worker_index,
-    const std::vector<std::filesystem::path>& hidden_directories) {
+Result<std::unique_ptr<Policy>> create_policy(const ConfigFile& config, BrainId brain_id,
+                                              std::size_t worker_index,
+                                              const IsolationSettings& isolation) {
   const AdapterSettings& adapter = config.adapter;
   if (adapter.kind == PolicyKind::kPython) {
-    return {std::make_unique<PythonPolicy>(
-        adapter.python, config.cluster, config.path.parent_path(), brain_id, worker_index,
-        std::bind_front(log_output, worker_index), hidden_directories,
-        get_decoding_limits(config, brain_id).max_batch_bytes)};
+    return {std::make_unique<PythonPolicy>(adapter.python, config.cluster,
+                                           config.path.parent_path(), brain_id, worker_index,
+                                           std::bind_front(log_output, worker_index), isolation,
+                                           get_decoding_limits(config, brain_id).max_batch_bytes)};
   }
   if (adapter.kind == PolicyKind::kOpenpi) {
     return {std::make_unique<OpenpiPolicy>(adapter.openpi,

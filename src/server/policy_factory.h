@@ -6,6 +6,7 @@
 #include "brain/brain_environment.h"
 #include "config/config_file.h"
 #include "fleetbrain/policy.h"
+#include "policy/python/isolated_file_system.h"
 
 namespace fleetbrain {
 
@@ -13,10 +14,9 @@ namespace fleetbrain {
 DecodingLimits get_decoding_limits(const ConfigFile& config, BrainId brain_id);
 
 // Creates the policy of one worker. Does not block: Policy::warm_up makes any connection.
-// A policy's process cannot read or write `hidden_directories`.
-Result<std::unique_ptr<Policy>> create_policy(
-    const ConfigFile& config, BrainId brain_id, std::size_t worker_index,
-    const std::vector<std::filesystem::path>& hidden_directories);
+Result<std::unique_ptr<Policy>> create_policy(const ConfigFile& config, BrainId brain_id,
+                                              std::size_t worker_index,
+                                              const IsolationSettings& isolation);
 
 // False if the policies that were created for `old_config` would have to be replaced.
 bool can_update_policy(const ConfigFile& old_config, const ConfigFile& new_config,

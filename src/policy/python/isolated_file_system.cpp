@@ -5,14 +5,15 @@
 #include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 
 #include <algorithm>
 #include <fstream>
 #include <optional>
 
 #include "config/secrets.h"
+#include "policy/python/landlock.h"
 #include "support/common/check.h"
-#include "support/common/file.h"
 
 namespace fleetbrain {
 namespace {
@@ -42,6 +43,16 @@ Result<> enter_namespaces() {
   RETURN_IF_ERROR(write_process_file("setgroups", "deny"));
   RETURN_IF_ERROR(write_process_file("uid_map", user + " " + user + " 1"));
   return write_process_file("gid_map", group + " " + group + " 1");
+}
+
+// Containers often forbid user namespaces, and Ubuntu forbids mounts in them.
+bool can_mount_in_namespaces() {
+  const pid_t child_id = fork();
+  if (child_id == 0) {
+    _exit(enter_namespaces() && mount("tmpfs", "/", "tmpfs", 0, nullptr) == 0 ? 0 : 1);
+  }
+  int status = 0;
+  return child_id < 0 || (waitpid(child_id, &status, 0) == child_id && status == 0);
 }
 
 // Returns nothing for a directory that is absent or unreadable.
@@ -99,7 +110,8 @@ std::set<fs::path> list_parents(const std::vector<fs::path>& directories) {
 }
 
 // Returns canonical paths. Those of `directories` need not exist.
-std::set<fs::path> list_hidden_paths(const std::vector<fs::path>& directories) {
+std::set<fs::path> list_hidden_paths(const std::vector<fs::path>& directories,
+                                     bool includes_other_data = true) {
   std::set<fs::path> paths;
   std::vector<fs::path> candidates;
   std::error_code error;
@@ -115,11 +127,13 @@ std::set<fs::path> list_hidden_paths(const std::vector<fs::path>& directories) {
   for (const fs::path& parent : list_parents(directories)) {
     std::ranges::copy(list_entries(parent), std::back_inserter(candidates));
   }
-  std::ranges::transform(list_entries("/proc"), std::back_inserter(candidates),
-                         find_data_directory);
+  if (includes_other_data) {
+    std::ranges::transform(list_entries("/proc"), std::back_inserter(candidates),
+                           find_data_directory);
+  }
   for (const fs::path& path : candidates) {
-    if (!path.empty() &&
-        (find_file_id(path / kClusterSecretFileName) || find_file_id(path / kBrainIdFileName))) {
+    if (!path.empty() && (find_file_id(path / kClusterSecretFileName) ||
+                          (includes_other_data && find_file_id(path / kBrainIdFileName)))) {
       paths.insert(fs::canonical(path, error));
     }
   }
@@ -149,12 +163,24 @@ std::set<FileId> find_file_ids(const std::set<fs::path>& paths) {
 
 }  // namespace
 
-IsolatedFileSystem::IsolatedFileSystem(std::vector<fs::path> directories)
-    : directories_(std::move(directories)) {
+IsolatedFileSystem::IsolatedFileSystem(IsolationSettings settings)
+    : directories_(std::move(settings.directories)) {
   if (directories_.empty()) {
     return;
   }
   const std::set<fs::path> hidden_paths = list_hidden_paths(directories_);
+  method_ = settings.freezes_ancestors ? Method::kNewRoot : Method::kMask;
+  method_ = can_mount_in_namespaces() ? method_ : Method::kLandlock;
+  if (method_ == Method::kMask) {
+    for (const fs::path& path : hidden_paths) {
+      FileDescriptor file(open(path.c_str(), O_PATH | O_CLOEXEC));
+      if (struct stat status{}; file && fstat(file.get(), &status) == 0) {
+        masked_ids_.emplace(status.st_dev, status.st_ino);
+        masked_files_[path] = std::move(file);
+      }
+    }
+    return;
+  }
   std::set<fs::path> paths = add_ancestors(hidden_paths);
   paths.merge(add_ancestors(list_parents(directories_)));
   const std::set<FileId> excluded_ids = find_file_ids(paths);
@@ -213,29 +239,67 @@ Result<> IsolatedFileSystem::mount_view(const fs::path& root) const {
   return {};
 }
 
-Result<> IsolatedFileSystem::enter_view() const {
-  if (directories_.empty()) {
-    return {};
+// ENOENT means that the path has been removed, or is inside another hidden directory.
+Result<> IsolatedFileSystem::mask_paths() const {
+  for (std::error_code error; const auto& [path, file] : masked_files_) {
+    if ((fs::is_directory(path, error)
+             ? mount("tmpfs", path.c_str(), "tmpfs", MS_RDONLY, "mode=0755")
+             : mount("/dev/null", path.c_str(), nullptr, MS_BIND, nullptr)) != 0 &&
+        errno != ENOENT) {
+      return make_isolation_error("hide " + path.string());
+    }
   }
+  return {};
+}
+
+Result<> IsolatedFileSystem::enter_new_root() const {
   // No shared entry contains a hidden directory, so the view is assembled on one.
   std::error_code error;
   const fs::path root = fs::canonical(directories_.back(), error);
   if (error) {
     return make_isolation_error("open " + directories_.back().string());
   }
-  RETURN_IF_ERROR(enter_namespaces());
   RETURN_IF_ERROR(mount_view(root));
   if (chdir(root.c_str()) != 0 || syscall(SYS_pivot_root, ".", ".") != 0 ||
       umount2(".", MNT_DETACH) != 0 ||
       mount(nullptr, "/", nullptr, MS_REMOUNT | MS_BIND | MS_RDONLY, nullptr) != 0) {
     return make_isolation_error("change the root directory");
   }
+  return {};
+}
+
+Result<> IsolatedFileSystem::enter_view() const {
+  if (method_ == Method::kNone) {
+    return {};
+  }
+  if (method_ == Method::kLandlock) {
+    std::vector<fs::path> paths;
+    for (const auto& [path, id] : shared_entries_) {
+      paths.push_back(path);
+    }
+    const Result<> result = restrict_file_access(paths);
+    return result ? result
+                  : Error{"cannot isolate the policy: cannot create a user namespace, and " +
+                          result.error().message +
+                          ". With --no-isolate-policy it runs, and can read the secrets"};
+  }
+  RETURN_IF_ERROR(enter_namespaces());
+  RETURN_IF_ERROR(method_ == Method::kMask ? mask_paths() : enter_new_root());
   // Mounts that are inherited from an outer user namespace cannot be changed, not even by root.
   return enter_namespaces();
 }
 
 Result<> IsolatedFileSystem::check_view() const {
-  if (directories_.empty()) {
+  if (method_ == Method::kNone) {
+    return {};
+  }
+  // Another brain's start is no reason to load the model again: its data holds no secret.
+  if (method_ == Method::kMask) {
+    for (const fs::path& path : list_hidden_paths(directories_, /*includes_other_data=*/false)) {
+      if (const auto id = find_file_id(path); id && !masked_ids_.contains(*id)) {
+        return Error{"stopped to hide new secrets or ledger data in " + path.string()};
+      }
+    }
     return {};
   }
   const std::set<FileId> ids = find_file_ids(add_ancestors(list_hidden_paths(directories_)));

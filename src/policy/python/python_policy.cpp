@@ -15,14 +15,13 @@ namespace fleetbrain {
 PythonPolicy::PythonPolicy(const PythonSettings& settings, const ClusterConfig& config,
                            const std::filesystem::path& working_directory, BrainId brain_id,
                            std::size_t worker_index, OutputHandler handle_output,
-                           std::vector<std::filesystem::path> hidden_directories,
-                           std::size_t max_batch_bytes)
+                           IsolationSettings isolation, std::size_t max_batch_bytes)
     : settings_(settings),
       command_{settings.command,
                working_directory.empty() ? "." : working_directory,
                {"FLEETBRAIN_BRAIN_ID=" + std::to_string(brain_id.value),
                 "FLEETBRAIN_WORKER_INDEX=" + std::to_string(worker_index)},
-               std::move(hidden_directories)},
+               std::move(isolation)},
       handle_output_(std::move(handle_output)),
       joint_count_(config.policy.joints.size()),
       stager_(config.policy.max_batch, max_batch_bytes),

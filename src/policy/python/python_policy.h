@@ -21,8 +21,7 @@ class PythonPolicy final : public Policy {
   PythonPolicy(const PythonSettings& settings, const ClusterConfig& config,
                const std::filesystem::path& working_directory, BrainId brain_id,
                std::size_t worker_index, OutputHandler handle_output,
-               std::vector<std::filesystem::path> hidden_directories = {},
-               std::size_t max_batch_bytes = SIZE_MAX);
+               IsolationSettings isolation = {}, std::size_t max_batch_bytes = SIZE_MAX);
 
   Result<> warm_up() override;
   Result<> compute_chunks(std::span<const PolicyInput> inputs,

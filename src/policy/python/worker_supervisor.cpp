@@ -13,7 +13,6 @@
 #include <span>
 #include <sstream>
 
-#include "policy/python/isolated_file_system.h"
 #include "support/common/check.h"
 #include "support/common/file.h"
 #include "support/common/process.h"
@@ -22,8 +21,8 @@
 namespace fleetbrain {
 namespace {
 
-// The arguments are: this name, the working directory, the number of hidden directories, those
-// directories, and the command.
+// The arguments are: this name, the working directory, the number of hidden directories, 1 to
+// freeze their ancestors, those directories, and the command.
 constexpr const char* kSupervisorName = "policy-supervisor";
 // Makes the kernel's out-of-memory killer choose a worker before its brain.
 constexpr int kWorkerOomScoreAdjustment = 500;
@@ -97,7 +96,7 @@ bool wait_for_child_signal(int signal_descriptor, int control_descriptor) {
   sigemptyset(&signals);
   sigaddset(&signals, SIGCHLD);
   const FileDescriptor child_signals(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
-  const IsolatedFileSystem file_system(command.hidden_directories);
+  const IsolatedFileSystem file_system(command.isolation);
   const pid_t command_id = child_signals ? fork() : -1;
   if (command_id <= 0) {
     exit_with_report(command_id == 0 ? execute_command(command, file_system).error().message
@@ -124,15 +123,16 @@ bool wait_for_child_signal(int signal_descriptor, int control_descriptor) {
 std::vector<std::string> make_supervisor_arguments(const WorkerCommand& command) {
   std::vector<std::string> arguments = {kSupervisorName,
                                         std::filesystem::absolute(command.working_directory),
-                                        std::to_string(command.hidden_directories.size())};
-  arguments.insert(arguments.end(), command.hidden_directories.begin(),
-                   command.hidden_directories.end());
+                                        std::to_string(command.isolation.directories.size()),
+                                        command.isolation.freezes_ancestors ? "1" : "0"};
+  arguments.insert(arguments.end(), command.isolation.directories.begin(),
+                   command.isolation.directories.end());
   arguments.insert(arguments.end(), command.arguments.begin(), command.arguments.end());
   return arguments;
 }
 
 void run_supervisor_if_requested(int argument_count, char** arguments) {
-  constexpr int kFixedArgumentCount = 3;
+  constexpr int kFixedArgumentCount = 4;
   if (argument_count <= kFixedArgumentCount || std::string_view(arguments[0]) != kSupervisorName) {
     return;
   }
@@ -140,9 +140,10 @@ void run_supervisor_if_requested(int argument_count, char** arguments) {
   const std::size_t hidden_count = parse_integer<std::size_t>(arguments[2]).value_or(SIZE_MAX);
   CHECK(hidden_count < rest.size());
   const auto command_begin = rest.subspan(hidden_count).begin();
-  run_supervisor({.arguments = {command_begin, rest.end()},
-                  .working_directory = arguments[1],
-                  .hidden_directories = {rest.begin(), command_begin}});
+  run_supervisor(
+      {.arguments = {command_begin, rest.end()},
+       .working_directory = arguments[1],
+       .isolation = {{rest.begin(), command_begin}, std::string_view(arguments[3]) == "1"}});
 }
 
 }  // namespace fleetbrain

@@ -4,6 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "policy/python/isolated_file_system.h"
+
 // A worker's command runs under a supervisor process, which is a second copy of this program. It
 // kills all descendants of the command once the command exits or the control socket closes, so none
 // outlives the brain, however the brain ends.
@@ -17,8 +19,7 @@ struct WorkerCommand {
   std::vector<std::string> arguments;  // The first is looked up in PATH.
   std::filesystem::path working_directory = ".";
   std::vector<std::string> environment;  // NAME=VALUE, in addition to this process's.
-  // See IsolatedFileSystem.
-  std::vector<std::filesystem::path> hidden_directories;
+  IsolationSettings isolation;
 };
 
 // The arguments with which this program becomes the supervisor of `command`.

@@ -46,9 +46,12 @@ class IsolatedFileSystemTest : public testing::Test {
 
   void start_worker() {
     worker.emplace(/*cancel_descriptor=*/-1);
-    ASSERT_TRUE(worker->start_process(
-        {{"sh", "-c", kCountingScript}, root, {}, {root / "site/secrets", root / "site/data/0"}},
-        [](std::string_view /*text*/) {}));
+    ASSERT_TRUE(
+        worker->start_process({{"sh", "-c", kCountingScript},
+                               root,
+                               {},
+                               {{root / "site/secrets", root / "site/data/0"}, freezes_ancestors}},
+                              [](std::string_view /*text*/) {}));
   }
 
   std::string count_files() {
@@ -68,8 +71,27 @@ class IsolatedFileSystemTest : public testing::Test {
 
   const TemporaryDirectory directory;
   const fs::path root = directory.get_path();
+  bool freezes_ancestors = true;
   std::optional<WorkerProcess> worker;
 };
+
+class MaskedFileSystemTest : public IsolatedFileSystemTest {
+ protected:
+  MaskedFileSystemTest() { freezes_ancestors = false; }
+};
+
+TEST_F(MaskedFileSystemTest, WorkerWritesNoSecret) {
+  EXPECT_EQ(*read_file(root / "site/secrets/cluster.key"), "hidden");
+  EXPECT_EQ(*read_file(root / "site/output/log"), "written\n");
+}
+
+TEST_F(MaskedFileSystemTest, ReplacedSecretsStopTheWorker) {
+  write_file("external/key", "hidden");
+  expect_restart_to_hide_files();
+  fs::remove_all(root / "site/secrets.old");
+  write_file("site/secrets.old/cluster.key", "hidden");
+  expect_restart_to_hide_files();
+}
 
 TEST_F(IsolatedFileSystemTest, WorkerWritesOnlyToSharedDirectories) {
   EXPECT_EQ(*read_file(root / "site/secrets/cluster.key"), "hidden");

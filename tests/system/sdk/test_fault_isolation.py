@@ -93,7 +93,7 @@ def test_quarantine_shows_its_cause_and_outlives_the_owner(cluster: LocalCluster
 def test_no_descendant_outlives_a_killed_brain(cluster: LocalCluster) -> None:
     cluster.start_brain(0)
     process_id, *file_names = read_policy_output(cluster)
-    assert Path("/proc", process_id).exists() and "cluster.key" in file_names
+    assert Path("/proc", process_id).exists() and not file_names
     cluster.processes[0].kill()
     cluster.processes.pop(0).wait()
     wait_until(lambda: not Path("/proc", process_id).exists())
