@@ -6,15 +6,15 @@
 #include <algorithm>
 
 #include "server/gcrypt_decryptor.h"
-#include "server/memory_limit.h"
 #include "server/required_thread.h"
 #include "support/common/check.h"
+#include "support/common/process.h"
 #include "support/common/timespec.h"
 
 namespace fleetbrain {
 namespace {
 
-constexpr std::size_t kMaxShardCount = 8;
+constexpr unsigned kMaxShardCount = 8;
 // While a message is incomplete, its packets are collected for this long for each wake-up.
 constexpr Duration kMaxReadInterval = 2ms;
 // 10 Gbit/s. The kernel charges a socket's buffer about twice a packet's size.
@@ -29,9 +29,7 @@ constexpr double kMaxMergedUtilization = 0.65;
 
 }  // namespace
 
-std::uint32_t choose_bulk_shard_count() {
-  return static_cast<std::uint32_t>(std::min(count_usable_cores(), kMaxShardCount));
-}
+std::uint32_t choose_bulk_shard_count() { return std::min(count_usable_cores(), kMaxShardCount); }
 
 BulkService::BulkService(std::vector<std::unique_ptr<DatagramSocket>> sockets,
                          const ClusterSecrets& cluster_secrets, OutputHandler handle_output)

@@ -1,6 +1,5 @@
 #include "server/memory_limit.h"
 
-#include <sched.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -48,11 +47,6 @@ std::size_t read_memory_limit(const std::filesystem::path& root) {
     }
   }
   return bytes;
-}
-
-std::size_t count_usable_cores() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
 }
 
 }  // namespace fleetbrain

@@ -9,7 +9,4 @@ namespace fleetbrain {
 // the limits of its control group and that group's ancestors. `root` contains proc and sys.
 std::size_t read_memory_limit(const std::filesystem::path& root = "/");
 
-// Of this thread's affinity mask.
-std::size_t count_usable_cores();
-
 }  // namespace fleetbrain

@@ -6,6 +6,7 @@
 #include "protocol/keys.h"
 #include "server/decoding_pool.h"
 #include "server/memory_limit.h"
+#include "support/common/process.h"
 #include "support/logging/log.h"
 
 namespace fleetbrain {

@@ -73,10 +73,11 @@ def read_report(cluster: LocalCluster, launcher_name: str, *options: str) -> Any
          "--data-directory", cluster.get_data_directory(0), *options], cluster.get_log_path(0))
     log_path = cluster.get_log_path(0)
     lines = wait_until(lambda: [line for line in log_path.read_text().split("\n")[:-1]
-                                if '"policy_' in line])
+                                if "policy_output" in line or "cannot isolate" in line])
     event = json.loads(lines[0])
     if "cannot use Landlock" in event.get("error", ""):
         pytest.skip(event["error"])
+    assert event["event"] == "policy_output", event
     return json.loads(event["text"])
 
 

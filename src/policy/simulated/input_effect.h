@@ -1,8 +1,11 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <span>
 #include <string_view>
 
+#include "fleetbrain/tensor.h"
 #include "fleetbrain/time.h"
 
 namespace fleetbrain {
@@ -21,6 +24,13 @@ enum class InputEffect : std::uint8_t {
 inline constexpr std::string_view kInputEffectTensorName = "input_effect";
 inline constexpr Duration kSimulatedBatchTimeout = 2s;
 inline constexpr Duration kSimulatedRestartTime = 1s;
+
+inline std::optional<InputEffect> find_input_effect(std::span<const Tensor> tensors) {
+  const auto tensor = std::ranges::find(tensors, kInputEffectTensorName, &Tensor::name);
+  return tensor != tensors.end() && tensor->data.size() == 1
+             ? std::optional(static_cast<InputEffect>(tensor->data[0]))
+             : std::nullopt;
+}
 
 // If this environment variable names a file, the simulated policy appends one line to it for each
 // failed batch: its start on the boot clock and the time until the worker is ready again, both in

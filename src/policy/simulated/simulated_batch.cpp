@@ -15,16 +15,14 @@ SimulatedBatch simulate_batch(std::span<const PolicyInput> inputs, std::span<Tra
   for (std::size_t index = 0; index < inputs.size() && batch.result; ++index) {
     const PolicyInput& input = inputs[index];
     toy_arm::plan_chunk(input, chunks[index]);
-    const std::vector<Tensor>& tensors = input.get_tensors();
-    const auto tensor = std::ranges::find(tensors, kInputEffectTensorName, &Tensor::name);
-    if (tensor == tensors.end() || tensor->data.size() != 1) {
+    const std::optional<InputEffect> effect = find_input_effect(input.get_tensors());
+    if (!effect) {
       continue;
     }
-    const auto effect = static_cast<InputEffect>(tensor->data[0]);
     if (effect >= InputEffect::kRaise && effect <= InputEffect::kHang) {
       batch.failing_robots.emplace_back(input.site_id, input.robot_id);
     }
-    switch (effect) {
+    switch (*effect) {
       case InputEffect::kRefuse:
         chunks[index].positions.clear();
         batch.faults.push_back({index, /*has_raised=*/false, "simulated refusal"});

@@ -75,7 +75,8 @@ double get_timely_capacity_hz(const Scenario& scenario, std::uint32_t zone, doub
                              worker_count * size / to_seconds(std::max<Duration>(batch_time, 1us)));
     }
   }
-  return capacity_hz;
+  // The decoders do not slow down, but can still be the limit.
+  return std::min(capacity_hz, get_brain_capacity_hz(scenario, zone));
 }
 
 // A process that is killed starts with new workers.

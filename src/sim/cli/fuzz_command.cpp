@@ -8,6 +8,7 @@
 #include "sim/fuzz/scenario_generator.h"
 #include "sim/virtual/virtual_run.h"
 #include "support/common/check.h"
+#include "support/common/process.h"
 
 namespace fleetbrain::sim {
 namespace {

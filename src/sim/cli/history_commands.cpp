@@ -6,6 +6,7 @@
 #include "sim/history/history_export.h"
 #include "sim/scenario/scenario_file.h"
 #include "support/common/check.h"
+#include "support/common/process.h"
 
 namespace fleetbrain::sim {
 namespace {

@@ -11,6 +11,7 @@
 #include "sim/scenario/scenario_file.h"
 #include "sim/virtual/virtual_run.h"
 #include "support/common/check.h"
+#include "support/common/process.h"
 
 namespace fleetbrain::sim {
 namespace {

@@ -1,8 +1,6 @@
 #include "sim/cli/run_directory.h"
 
 #include <fmt/format.h>
-#include <sched.h>
-
 #include <iostream>
 
 #include "sim/checker/checker.h"
@@ -69,11 +67,6 @@ Result<ExitStatus> check_run_directories(const std::vector<fs::path>& directorie
   std::cout << "Report: " << html_path.string() << '\n'
             << render_summary(*scenario, *report) << std::flush;
   return report->get_exit_status();
-}
-
-unsigned count_usable_cores() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
 }
 
 }  // namespace fleetbrain::sim

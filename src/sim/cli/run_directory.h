@@ -23,7 +23,4 @@ Result<ExitStatus> check_run_directories(const std::vector<std::filesystem::path
                                          const std::filesystem::path& output_directory,
                                          unsigned thread_count);
 
-// The cores that this process may run on.
-unsigned count_usable_cores();
-
 }  // namespace fleetbrain::sim

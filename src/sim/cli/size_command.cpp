@@ -9,6 +9,7 @@
 #include "sim/sizing/size_output.h"
 #include "support/common/check.h"
 #include "support/common/file.h"
+#include "support/common/process.h"
 
 namespace fleetbrain::sim {
 namespace {

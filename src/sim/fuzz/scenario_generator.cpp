@@ -5,6 +5,7 @@
 
 #include "sim/fuzz/bad_inputs.h"
 #include "sim/fuzz/contention_stage.h"
+#include "sim/fuzz/decoding_stage.h"
 #include "sim/fuzz/idle_stage.h"
 #include "sim/fuzz/link_limit_stage.h"
 #include "sim/fuzz/operator_faults.h"
@@ -190,6 +191,7 @@ constexpr std::array kStages = {
     &draw_base_scenario, &draw_upgrades,  &draw_operator_faults, &draw_bad_inputs,
     &draw_task_faults,   &draw_timing,    &draw_idle_mode,       &draw_contention,
     &draw_task_features, &draw_retention, &draw_zones,           &draw_link_limits,
+    &draw_decoding,
 };
 
 }  // namespace

@@ -46,14 +46,20 @@ Result<> check_product_features(const Scenario& scenario) {
 
 double get_brain_capacity_hz(const Scenario& scenario, std::uint32_t zone) {
   const PolicySettings& policy = scenario.policy;
+  const VirtualSettings& settings = scenario.virtual_time;
+  const std::uint32_t max_size =
+      settings.decoder_count > 0 ? std::min(policy.max_batch, settings.decoded_requests_per_worker)
+                                 : policy.max_batch;
   double capacity_hz = 0;
-  for (std::uint32_t size = 1; size <= policy.max_batch; ++size) {
+  for (std::uint32_t size = 1; size <= max_size; ++size) {
     // The lower bound keeps the capacity of an instant policy finite.
     const Duration batch_time = std::max<Duration>(policy.delay.get_mean_batch_time(size), 1us);
     capacity_hz =
         std::max(capacity_hz, get_worker_count(scenario, zone) * size / to_seconds(batch_time));
   }
-  return capacity_hz;
+  return settings.decoder_count > 0
+             ? std::min(capacity_hz, settings.decoder_count / to_seconds(settings.decoding_time))
+             : capacity_hz;
 }
 
 std::vector<const WifiSettings*> list_wifi_settings(const Scenario& scenario) {

@@ -127,7 +127,11 @@ inline constexpr Duration kMaxReplayDelay = 8s;
 // The [virtual] table: conditions that only virtual time can produce.
 struct VirtualSettings {
   Duration receive_time_per_mib{};  // A brain's CPU time for large requests.
-  double clock_drift_ppm = 0;       // Each monotonic clock's rate is off by at most this much.
+  // Each brain's decoding pool; see DecodingLimits.
+  std::uint32_t decoder_count = 0;
+  Duration decoding_time = 1ms;  // The mean of one request.
+  std::uint32_t decoded_requests_per_worker = 1024;
+  double clock_drift_ppm = 0;  // Each monotonic clock's rate is off by at most this much.
   // Per message between brains, until the measured time ends.
   double peer_loss = 0;
   double peer_duplicate = 0;

@@ -148,6 +148,9 @@ template <typename Keys>
 void visit_keys(Keys& keys, VirtualSettings& settings) {
   keys.visit_number("clock_drift_ppm", settings.clock_drift_ppm, 0, 10'000);
   keys.visit_number("receive_time_per_mib_ms", settings.receive_time_per_mib, 0, 10'000);
+  keys.visit_number("decoders", settings.decoder_count, 0, 64);
+  keys.visit_number("decoding_time_ms", settings.decoding_time, 0.001, 10'000);
+  keys.visit_number("decoded_requests_per_worker", settings.decoded_requests_per_worker, 1, 1e6);
   keys.visit_number("peer_loss", settings.peer_loss, 0, 1);
   keys.visit_number("peer_duplicate", settings.peer_duplicate, 0, 1);
   keys.visit_number("peer_straggler_fraction", settings.peer_straggler_fraction, 0, 1);

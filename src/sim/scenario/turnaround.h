@@ -7,7 +7,7 @@
 
 namespace fleetbrain::sim {
 
-// A round trip, the wait for a worker, and a batch, each at a high quantile.
+// A round trip, decoding, the wait for a worker, and a batch, each at a high quantile.
 inline Duration estimate_turnaround(const Scenario& scenario) {
   const SimulatedPolicyConfig& delay = scenario.policy.delay;
   const Duration batch_time = scale_duration(delay.get_mean_batch_time(scenario.policy.max_batch),
@@ -31,7 +31,8 @@ inline Duration estimate_turnaround(const Scenario& scenario) {
                    zone);
     }
   }
-  return turnaround;
+  const VirtualSettings& settings = scenario.virtual_time;
+  return turnaround + (settings.decoder_count > 0 ? 2 * settings.decoding_time : 0ns);
 }
 
 // The longest turnaround for which docs/guarantees.md promises P4.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "policy/simulated/batch_delay.h"
+#include "policy/simulated/input_effect.h"
 #include "sim/virtual/ledger_process.h"
 #include "sim/world/layout.h"
 #include "sim/world/random_streams.h"
@@ -16,6 +17,8 @@ namespace {
 // Linux's default limit, and what it charges for a packet beyond the payload.
 constexpr std::size_t kSocketBufferBytes = 2 * 212'992;
 constexpr std::size_t kPacketMetadataBytes = 768;
+// A decoding time is uniform within this fraction of its mean.
+constexpr double kDecodingTimeSpread = 0.4;
 
 }  // namespace
 
@@ -60,6 +63,11 @@ void BrainShard::start_process(Duration now, std::uint32_t start_count, const Br
   start_count_ = start_count;
   core_.emplace(clock_.to_brain_time(now), config, brain_id, context_.cluster_secret,
                 derive_random_seed("brain"), static_cast<BrainEnvironment&>(*this));
+  if (const VirtualSettings& settings = context_.scenario.virtual_time;
+      settings.decoder_count > 0) {
+    core_->set_decoding_limits({settings.decoder_count, settings.decoded_requests_per_worker});
+    decoding_jobs_.resize(settings.decoder_count);
+  }
   for (std::size_t worker = 0; worker < worker_results_.size(); ++worker) {
     core_->handle_worker_ready(clock_.to_brain_time(now), worker);
   }
@@ -140,6 +148,23 @@ void BrainShard::start_batch(std::size_t worker_index, std::vector<PolicyInput> 
                       scale_duration(delay, batch_time_factor_) + batch.duration - delay);
 }
 
+void BrainShard::start_decoding(std::size_t decoder_index, DecodingJob&& job) {
+  decoding_jobs_[decoder_index] = std::move(job);
+  const double factor = random_.draw_uniform(1 - kDecodingTimeSpread, 1 + kDecodingTimeSpread);
+  queue_.push_event(now_ + scale_duration(context_.scenario.virtual_time.decoding_time, factor),
+                    {BrainEvent::Kind::kDecodingCompletion, start_count_, decoder_index});
+}
+
+// An input that the policy would refuse stands for a corrupt image.
+void BrainShard::finish_decoding(std::size_t decoder_index) {
+  std::vector<Tensor> tensors = std::move(decoding_jobs_[decoder_index].tensors);
+  const bool is_corrupt = find_input_effect(tensors) == InputEffect::kRefuse;
+  core_->handle_decoding_completion(
+      clock_.to_brain_time(now_), decoder_index,
+      is_corrupt ? Result<SharedTensors>(Error{"simulated corrupt image"})
+                 : SharedTensors(std::make_shared<std::vector<Tensor>>(std::move(tensors))));
+}
+
 void BrainShard::finish_batch(std::size_t worker_index) {
   const BrainTime now = clock_.to_brain_time(now_);
   set_failure_end(worker_index, now_);
@@ -213,6 +238,9 @@ void BrainShard::handle_event(Duration arrival_time, const BrainEvent& event) {
       break;
     case BrainEvent::Kind::kBatchCompletion:
       finish_batch(event.subject);
+      break;
+    case BrainEvent::Kind::kDecodingCompletion:
+      finish_decoding(event.subject);
       break;
     case BrainEvent::Kind::kWorkerRestart:
       core_->handle_worker_ready(now, event.subject, kSimulatedRestartTime);

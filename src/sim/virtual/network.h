@@ -25,10 +25,16 @@
 namespace fleetbrain::sim {
 
 struct BrainEvent {
-  enum class Kind : std::uint8_t { kDatagram, kBatchCompletion, kWorkerRestart, kLedgerResponse };
+  enum class Kind : std::uint8_t {
+    kDatagram,
+    kBatchCompletion,
+    kDecodingCompletion,
+    kWorkerRestart,
+    kLedgerResponse
+  };
   Kind kind = Kind::kDatagram;
   std::uint32_t start_count = 0;  // Of the process that is addressed; unused by kDatagram.
-  std::uint64_t subject = 0;      // The sending robot, the worker or the request id.
+  std::uint64_t subject = 0;      // The sending robot, worker or decoder, or the request id.
   std::string packet;
   std::unique_ptr<proto::LedgerResponse> response;
 };

@@ -20,4 +20,7 @@ void raise_open_file_limit();
 // Returns the soft limit on open files.
 std::size_t get_open_file_limit();
 
+// Returns the size of this thread's affinity mask.
+unsigned count_usable_cores();
+
 }  // namespace fleetbrain
