@@ -544,6 +544,26 @@ paths:
         "409": {$ref: "#/components/responses/Conflict"}
         4XX: {$ref: "#/components/responses/Refused"}
 
+  /v1/sites/{site}/ledger/choose:
+    parameters: [{$ref: "#/components/parameters/site"}]
+    post:
+      operationId: chooseLedgerHistory
+      tags: [cluster]
+      summary: Keep the history of one generation, and quarantine the stores of all others
+      x-role: admin
+      parameters: [{$ref: "#/components/parameters/reason"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [generation], properties: {generation: {type: integer}}}
+      responses:
+        "202":
+          description: Every reachable replica has the choice
+          content: {application/json: {schema: {$ref: "#/components/schemas/LedgerStatus"}}}
+        "409": {$ref: "#/components/responses/Conflict"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
   /v1/sites/{site}/ledger/force-recover:
     parameters: [{$ref: "#/components/parameters/site"}]
     post:
@@ -1277,7 +1297,8 @@ components:
           items:
             type: object
             required: [brain, role, term, last_index, commit_index, applied_index, detail,
-                       generation, ledger_version, max_ledger_version, quarantined_stores, healthy]
+                       generation, ledger_version, max_ledger_version, quarantined_stores, healthy,
+                       tasks, picks]
             properties:
               brain: {type: integer}
               role: {enum: [stopped, recovering, follower, candidate, leader, absent, unreachable]}
@@ -1287,6 +1308,8 @@ components:
               last_index: {$ref: "#/components/schemas/OptionalCount"}
               commit_index: {$ref: "#/components/schemas/OptionalCount"}
               applied_index: {$ref: "#/components/schemas/OptionalCount"}
+              tasks: {$ref: "#/components/schemas/OptionalCount"}
+              picks: {$ref: "#/components/schemas/OptionalCount"}
               ledger_version: {$ref: "#/components/schemas/OptionalCount"}
               max_ledger_version: {$ref: "#/components/schemas/OptionalCount"}
               quarantined_stores: {type: array, items: {type: integer}}

@@ -49,6 +49,7 @@ HttpResponse render_accepted_change(const proto::LedgerResponse& response) {
 void write_replica(JsonWriter& writer, BrainId brain_id, const proto::LedgerResponse& response) {
   const proto::ReplicaReport& report = response.admin_reply().report();
   const bool has_report = is_ok(response);
+  const bool is_running = has_report && report.role() != "stopped";
   const bool is_absent = response.status() == proto::LedgerResponse::STATUS_NOT_FOUND;
   const std::string_view failure_role = is_absent ? "absent" : "unreachable";
   writer.begin_object()
@@ -60,8 +61,9 @@ void write_replica(JsonWriter& writer, BrainId brain_id, const proto::LedgerResp
       .add_number_or_null("last_index", has_report, report.last_index())
       .add_number_or_null("commit_index", has_report, report.commit_index())
       .add_number_or_null("applied_index", has_report, report.applied_index())
-      .add_number_or_null("ledger_version", has_report && report.role() != "stopped",
-                          report.ledger_version())
+      .add_number_or_null("tasks", report.has_task_count() && is_running, report.task_count())
+      .add_number_or_null("picks", report.has_pick_count() && is_running, report.pick_count())
+      .add_number_or_null("ledger_version", is_running, report.ledger_version())
       .add_number_or_null("max_ledger_version", has_report, report.max_ledger_version())
       .add_string_or_null("detail", has_report ? report.detail() : response.error_message());
   write_ids(writer, "quarantined_stores", report.quarantined_stores());
@@ -365,6 +367,45 @@ Result<> force_recovery(ApiHandler& api, const RouteRequest& request, HttpCallba
   return {};
 }
 
+Result<> choose_history(ApiHandler& api, const RouteRequest& request, HttpCallback callback) {
+  const Result<nlohmann::json> body = parse_json_body(request.http.body);
+  RETURN_IF_ERROR(body);
+  RETURN_IF_ERROR(check_fields(*body, {}, {"generation"}));
+  const auto generation = read_integer_field(*body, {}, "generation", 0, kMaxGeneration);
+  RETURN_IF_ERROR(generation);
+  if (!*generation) {
+    return Error{"generation is missing"};
+  }
+  SiteConfig site = *request.site;
+  // The replicas of a former history need not be in `replicas`.
+  std::ranges::transform(api.get_config().brains, std::back_inserter(site.replicas),
+                         &BrainConfig::id);
+  query_replicas(
+      request.now, api.get_ledger(), site, make_status_request(),
+      [&api, site, generation = static_cast<std::uint32_t>(**generation),
+       callback = std::move(callback)](BrainTime now, const ReplicaQueryResult& result) mutable {
+        bool has_data = false;
+        bool has_leader = false;
+        site.replicas.clear();
+        for (const proto::ReplicaReport* report : result.get_reports()) {
+          site.replicas.push_back(BrainId{report->brain_id()});
+          has_data |= report->generation() == generation && report->last_index() > 0;
+          has_leader |= report->generation() == generation && report->has_leader_id() &&
+                        report->role() != "recovering";
+        }
+        if (!has_data) {
+          return callback(
+              now, make_problem_response(
+                       409, fmt::format("no reachable replica holds generation={}", generation)));
+        }
+        proto::AdminRequest choice;
+        choice.mutable_choose_history()->set_generation(generation);
+        choice.mutable_choose_history()->set_starts_generation(!has_leader);
+        broadcast_change(now, api, site, bind_to_reports(choice, result), callback);
+      });
+  return {};
+}
+
 Result<> read_snapshot(ApiHandler& api, const RouteRequest& request, HttpCallback callback) {
   proto::LedgerRequest call = make_site_request(request);
   proto::AdminRequest& admin = *call.mutable_admin_request();
@@ -405,6 +446,8 @@ void add_ledger_routes(ApiHandler& api) {
                  record_after_success(api, bind_api(api, declare_lost)), "ledger.declare_lost"});
   api.add_route({"POST", ledger + "/force-recover", kAdmin, /*query_names=*/{},
                  record_after_success(api, bind_api(api, force_recovery)), "ledger.force_recover"});
+  api.add_route({"POST", ledger + "/choose", kAdmin, /*query_names=*/{},
+                 record_after_success(api, bind_api(api, choose_history)), "ledger.choose"});
   api.add_route({"GET",
                  ledger + "/snapshot",
                  kAdmin,

@@ -47,6 +47,9 @@ class ReplicaQuery : public std::enable_shared_from_this<ReplicaQuery> {
         ask_brain(now, BrainId{member_id});
       }
     }
+    if (report.has_rival_id()) {
+      ask_brain(now, BrainId{report.rival_id()});
+    }
     query_result_.responses[brain_id] = std::move(response);
     finish_step(now);
   }

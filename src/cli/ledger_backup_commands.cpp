@@ -6,13 +6,13 @@
 #include "cli/api_client.h"
 #include "cli/backup_file.h"
 #include "cli/ledger_commands.h"
+#include "ledger/recovery/site_records.h"
 #include "ledger/replica/offline.h"
 #include "ledger/replica/replica_store.h"
 #include "ledger/state/state_records.h"
 #include "proto/admin.pb.h"
 #include "raft/types.h"
 #include "server/data_directory.h"
-#include "server/recovery_record_files.h"
 #include "storage/rocksdb_disk.h"
 #include "support/common/check.h"
 
@@ -149,8 +149,7 @@ Result<BackupSummary> verify_backup(const std::string& path) {
 }
 
 // Each submitted task is open, picked, failed or cancelled, and a purge lowers none of these
-// counts. A task that a recovery has recreated can raise the sum. A restore does not require this
-// check, because the backup may be the only one.
+// counts. A task that a recovery has recreated can raise the sum.
 Result<> check_task_count(const std::string& path, BackupSummary backup) {
   const proto::SiteRecord& record = backup.site_record;
   auto& counts = backup.record_counts;
@@ -185,6 +184,11 @@ Result<> check_transition_count(const std::string& path, BackupSummary backup) {
                              has_events ? "task events" : "failed or cancelled tasks")};
   }
   return {};
+}
+
+Result<> check_completeness(const std::string& path, const BackupSummary& backup) {
+  RETURN_IF_ERROR(check_task_count(path, backup));
+  return check_transition_count(path, backup);
 }
 
 // Returns once the clock can no longer yield the same generation.
@@ -278,8 +282,7 @@ Result<> run_ledger_backup(const GlobalOptions& options, const LedgerArguments& 
 Result<> run_ledger_backup_verify(const GlobalOptions& options, const LedgerArguments& arguments) {
   const Result<BackupSummary> backup = verify_backup(arguments.backup_path);
   RETURN_IF_ERROR(backup);
-  RETURN_IF_ERROR(check_task_count(arguments.backup_path, *backup));
-  RETURN_IF_ERROR(check_transition_count(arguments.backup_path, *backup));
+  RETURN_IF_ERROR(check_completeness(arguments.backup_path, *backup));
   const proto::SiteRecord& record = backup->site_record;
   print_outcome(
       options,
@@ -302,10 +305,15 @@ Result<> run_ledger_restore(const GlobalOptions& options, const LedgerArguments&
   RETURN_IF_ERROR(site);
   const Result<BackupSummary> backup = verify_backup(arguments.backup_path);
   RETURN_IF_ERROR(backup);
+  if (const Result<> result = check_completeness(arguments.backup_path, *backup);
+      !result && !arguments.accepts_data_loss) {
+    return Error{result.error().message +
+                 "; restore another backup or, if there is none, pass --accept-data-loss"};
+  }
   RETURN_IF_ERROR(check_restore_target(*site, arguments.brain_id, backup->header));
-  proto::RecoveryRecord record;
-  RETURN_IF_ERROR(load_recovery_files(config->get_secrets_directory(), site->id, record));
-  return restore_backup(options, arguments, *site, *backup, record.generation());
+  SiteRecords records{site->id};
+  RETURN_IF_ERROR(load_site_records(config->get_secrets_directory(), records));
+  return restore_backup(options, arguments, *site, *backup, records.recovery.generation());
 }
 
 }  // namespace fleetbrain

@@ -104,9 +104,9 @@ void print_status(const GlobalOptions& options, Json status) {
   status.erase("replicas");
   print_fields(status);
   fmt::print("\n");
-  print_table(replicas,
-              {"brain", "role", "term", "last_index", "commit_index", "applied_index",
-               "ledger_version", "max_ledger_version", "quarantined_stores", "healthy", "detail"});
+  print_table(replicas, {"brain", "role", "generation", "term", "last_index", "commit_index",
+                         "applied_index", "tasks", "picks", "ledger_version", "max_ledger_version",
+                         "quarantined_stores", "healthy", "detail"});
 }
 
 void print_new_members(const GlobalOptions& options, const Json& status) {
@@ -200,6 +200,17 @@ Result<> run_force_recover(const GlobalOptions& options, const LedgerArguments& 
   return {};
 }
 
+Result<> run_choose(const GlobalOptions& options, const LedgerArguments& arguments) {
+  auto session = open_session(options, arguments);
+  RETURN_IF_ERROR(session);
+  RETURN_IF_ERROR(session->client.post_json(session->path + "/choose",
+                                            {{"generation", *arguments.generation}}));
+  RETURN_IF_ERROR(session->wait_for_leader(
+      [&] { return session->status.at("generation") == *arguments.generation; }));
+  print_status(options, session->status);
+  return {};
+}
+
 Result<> run_declare_lost(const GlobalOptions& options, const LedgerArguments& arguments) {
   if (!arguments.confirms_current_disks) {
     return Error{std::string(kDeclarationRisk)};
@@ -252,6 +263,8 @@ void add_backup_commands(const SiteCommandGroup<LedgerArguments>& group,
       run_ledger_restore);
   restore.add_option("file", arguments.backup_path, "The backup file")->required();
   add_stopped_brain_options(restore, arguments);
+  restore.add_flag("--accept-data-loss", arguments.accepts_data_loss,
+                   "Restore a backup that lacks records, if no other exists");
   restore.add_option("--generation", arguments.generation,
                      "A lower bound for the new generation, which is otherwise the Unix time");
 
@@ -296,6 +309,9 @@ void add_ledger_commands(CLI::App& app, const GlobalOptions& options) {
                    run_force_recover)
       .add_flag("--accept-data-loss", arguments.accepts_data_loss,
                 "Accept the loss of what only the missing replicas hold");
+  group.add_command("choose", "Keep one of two histories, and quarantine the other", run_choose)
+      .add_option("generation", arguments.generation, "That of its replicas in `ledger status`")
+      ->required();
   group
       .add_command("resume", "Assign tasks again after a restore, forced recovery or reinstatement",
                    run_ledger_resume)

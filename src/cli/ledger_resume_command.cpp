@@ -3,7 +3,7 @@
 #include "cli/api_client.h"
 #include "cli/command.h"
 #include "cli/ledger_commands.h"
-#include "server/recovery_record_files.h"
+#include "ledger/recovery/site_records.h"
 #include "support/common/check.h"
 
 namespace fleetbrain {
@@ -11,14 +11,16 @@ namespace {
 
 // Returns the robots that `robot enroll` has recorded on this machine, which the brains can lack.
 Result<Json> list_enrolled_robots(const GlobalOptions& options, const std::string& site_name) {
-  proto::RecoveryRecord record;
+  SiteRecords records;
   // With --api and a token, the command needs no configuration file.
   if (const auto config = load_config(options)) {
     const auto site = find_site(*config, site_name);
     RETURN_IF_ERROR(site);
-    RETURN_IF_ERROR(load_recovery_files(config->get_secrets_directory(), site->id, record));
+    records.site_id = site->id;
+    RETURN_IF_ERROR(load_site_records(config->get_secrets_directory(), records));
   }
-  return Json(std::vector(record.robot_ids().begin(), record.robot_ids().end()));
+  const auto& robot_ids = records.recovery.robot_ids();
+  return Json(std::vector(robot_ids.begin(), robot_ids.end()));
 }
 
 Result<Json> expand_robot_ranges(const std::vector<std::string>& ranges) {

@@ -7,11 +7,10 @@
 #include "cli/command.h"
 #include "cli/robot_query.h"
 #include "config/cluster_secret_file.h"
-#include "config/key_revocations.h"
 #include "config/secrets.h"
 #include "ledger/placement/seed_brains.h"
+#include "ledger/recovery/site_records.h"
 #include "robot/session/credentials.h"
-#include "server/recovery_record_files.h"
 #include "support/common/check.h"
 #include "support/common/file.h"
 #include "support/common/text.h"
@@ -76,8 +75,10 @@ Result<Json> enroll_robot(const Enrollment& enrollment, ApiClient& client, std::
   RobotIdentity identity{enrollment.site_id, RobotId{robot_id}, robot->at("key_generation")};
   if (identity.key_generation > 0) {
     // Without this record, a restore only leaves the robot disabled.
-    std::ignore = save_key_revocations(enrollment.secrets_directory, identity.site_id,
-                                       {{identity.robot_id, identity.key_generation}});
+    std::ignore =
+        save_site_records(enrollment.secrets_directory,
+                          {.site_id = identity.site_id,
+                           .revocations = {{identity.robot_id, identity.key_generation}}});
   }
   identity.key_generation += enrollment.cluster_secret.number * kKeyGenerationsPerSecret;
   RobotCredentials credentials{identity, derive_robot_key(enrollment.cluster_secret.key, identity)};
@@ -152,12 +153,11 @@ Result<> run_enroll(const GlobalOptions& options, const RobotArguments& argument
                               secrets->active,
                               config->get_secrets_directory(),
                               /*keeps_disabled=*/!parse_integer<std::uint32_t>(arguments.range)};
-  proto::RecoveryRecord record;
+  SiteRecords records{site->id};
   for (std::uint32_t index = 0; index < robot_count; ++index) {
-    record.add_robot_ids(range->first + index);
+    records.recovery.add_robot_ids(range->first + index);
   }
-  if (const Result<> result = save_recovery_files(enrollment.secrets_directory, site->id, record);
-      !result) {
+  if (const Result<> result = save_site_records(enrollment.secrets_directory, records); !result) {
     print_diagnostic("Only the brains record the enrollment: {}\n", result.error().message);
   }
   Json rows = Json::array();
@@ -242,8 +242,10 @@ Result<> record_revocation(const GlobalOptions& options, const RobotArguments& a
   RETURN_IF_ERROR(config);
   const auto site = find_site(*config, arguments.site);
   RETURN_IF_ERROR(site);
-  return save_key_revocations(config->get_secrets_directory(), site->id,
-                              {{RobotId{arguments.robot}, key_generation, /*is_disabled=*/true}});
+  return save_site_records(
+      config->get_secrets_directory(),
+      {.site_id = site->id,
+       .revocations = {{RobotId{arguments.robot}, key_generation, /*is_disabled=*/true}}});
 }
 
 Result<> run_disable(const GlobalOptions& options, const RobotArguments& arguments) {

@@ -49,6 +49,9 @@ Configuration make_next_configuration(const Configuration& current, std::vector<
   const bool changes_voters = !std::ranges::equal(next.voters(), current.voters());
   next.set_voter_change_count(current.voter_change_count() + (changes_voters ? 1 : 0));
   next.set_is_unconfirmed(current.is_unconfirmed() || changes_voters);
+  if (current.has_origin()) {
+    *next.mutable_origin() = current.origin();
+  }
   std::vector<std::uint32_t> earlier_voters;
   std::ranges::set_union(current.former_voters(), current.voters(),
                          std::back_inserter(earlier_voters));

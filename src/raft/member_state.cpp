@@ -44,15 +44,10 @@ bool MemberState::is_unused_restore() const {
          get_term() == get_first_term(generation) && !get_hard_state().has_voted_for();
 }
 
-void MemberState::learn_quorum_start(const Message& message, WallTime wall_time) {
+void MemberState::learn_quorum_start(const Message& message) {
   const std::uint32_t time_s = message.quorum_start_time_s();
-  const std::optional<Duration> age = decode_quorum_age(message);
-  if (!quorum_start_time_s) {
-    quorum_start_time =
-        input_time - age.value_or(std::max<Duration>(wall_time - WallTime{time_s * 1s}, 0s));
-  } else if (age) {
-    quorum_start_time = std::min(quorum_start_time, input_time - *age);
-  }
+  const BrainTime time = input_time - decode_quorum_age(message).value_or(0s);
+  quorum_start_time = quorum_start_time_s ? std::min(quorum_start_time, time) : time;
   quorum_start_time_s = std::min(quorum_start_time_s.value_or(time_s), time_s);
 }
 
@@ -62,10 +57,7 @@ std::optional<Duration> MemberState::get_quorum_age() const {
 
 Message MemberState::make_message(MemberId receiver_id) const {
   Message message;
-  // A build of ledger version 1 discards its store on any message of a later generation, but
-  // ignores another group_id. So it learns of such a generation only once that has a leader.
-  const bool is_provisional = !has_leader && get_generation(get_term()) > kMaxCountedGeneration;
-  message.set_group_id(is_provisional ? ~options.group_id : options.group_id);
+  message.set_group_id(options.group_id);
   message.set_sender_id(get_id().value);
   message.set_receiver_id(receiver_id.value);
   message.set_term(get_term());

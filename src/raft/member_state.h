@@ -13,6 +13,14 @@ namespace fleetbrain::raft {
 
 std::optional<Duration> decode_quorum_age(const Message& message);
 
+// A history that has precedence over this member's, and may lack some of its entries.
+struct RivalHistory {
+  MemberId member_id;
+  std::uint32_t generation = 0;
+  LogIndex shared_index = 0;  // Where the two diverge; 0 if unknown.
+  BrainTime contact_time;
+};
+
 // What all roles of one member share: the durable state, and the writes and messages that it has
 // produced. It holds back each message that promises something until the disk has it.
 class MemberState {
@@ -37,7 +45,7 @@ class MemberState {
   // After that, another member can hold committed entries of the generation.
   [[nodiscard]] bool is_unused_restore() const;
   // Lowers the start of the quorum to at most that in `message`.
-  void learn_quorum_start(const Message& message, WallTime wall_time);
+  void learn_quorum_start(const Message& message);
   [[nodiscard]] std::optional<Duration> get_quorum_age() const;
 
   // Returns a message without a body that carries the current term and incarnation vector.
@@ -72,6 +80,7 @@ class MemberState {
   BrainTime quorum_start_time;  // Valid with quorum_start_time_s.
   BrainTime input_time;         // Of the current input.
   std::optional<MemberId> snapshot_source;
+  std::optional<RivalHistory> rival;       // Set only during a recovery.
   std::uint32_t outlasted_generation = 0;  // See Output.
 
  private:

@@ -37,6 +37,7 @@ StoredState make_bootstrap_state(const std::vector<MemberId>& voters) {
 StoredState make_restored_state(const std::vector<MemberId>& voters, const SnapshotMetadata& backup,
                                 std::uint32_t generation) {
   StoredState state = make_initial_state(voters, decode_position(backup.position()), generation);
+  *state.applied.mutable_configuration()->mutable_origin() = backup.position();
   // A leader announces itself to every former member that has an incarnation.
   for (const MemberId member_id : get_members(backup.configuration())) {
     raise_incarnation(*state.hard_state.mutable_incarnations(), member_id, 1);
@@ -105,6 +106,8 @@ void Node::set_external_records(const ExternalRecords& records) {
 void Node::set_state_generation(std::uint32_t generation) {
   implementation_->state.state_generation = generation;
 }
+
+void Node::discard_log(BrainTime now) { begin_input(now).discard_log(now); }
 
 void Node::handle_message(BrainTime now, Message message) {
   begin_input(now).handle_message(now, message);
@@ -252,6 +255,9 @@ Status Node::get_status(BrainTime now) const {
                 .election_timeout = node.state.timing.get_election_timeout(now),
                 .waiting_reason = node.recovery ? node.recovery->describe_progress()
                                                 : node.state.records.read_error};
+  if (node.state.rival) {
+    status.rival_id = node.state.rival->member_id;
+  }
   if (node.leader && status.is_changing_membership) {
     if (const auto member_ids = node.leader->list_lagging_targets(); !member_ids.empty()) {
       status.waiting_reason = fmt::format("the member change waits for members {}", member_ids);

@@ -96,6 +96,8 @@ class Node {
   // Operator's assertion that `member_ids` will never return and that no other disk was rolled
   // back. The current recovery then needs only the others, if they are a majority with data.
   void declare_lost_members(const std::vector<MemberId>& member_ids);
+  // Operator's choice of another history: makes is_obsolete() true.
+  void discard_log(BrainTime now);
 
   [[nodiscard]] Role get_role() const;
   [[nodiscard]] Term get_term() const;

@@ -10,24 +10,42 @@
 namespace fleetbrain::raft {
 namespace {
 
-// A sender of ledger version 1 sets neither has_leader nor quorum_start_time_s.
-bool has_sender_a_leader(const Message& message) {
-  return message.has_leader() || message.has_append_request();
-}
-
 // A restore replaces the backup's configuration, so equal positions do not imply equal voters.
 bool has_same_restore(const Log& log, const Message& message) {
   return decode_position(message.restored_position()) == log.get_last_position() &&
          get_voters(message.configuration()) == get_voters(log.get_configuration());
 }
 
-// True if the sender's quorum has run since it created a later generation, and the receiver's
-// quorum has run for longer. The ages come from monotonic clocks.
-bool has_outlasted_sender(const MemberState& state, const Message& message) {
-  const std::optional<Duration> sender_age = decode_quorum_age(message);
-  return state.has_leader && message.term() > state.get_term() && sender_age &&
-         message.quorum_start_time_s() == get_generation(message.term()) &&
-         state.get_quorum_age() > sender_age;
+// True if the quorum of `later` has run since it created a later generation, and that of `earlier`
+// has run for longer. The ages come from monotonic clocks.
+bool has_outlasted(const Message& earlier, const Message& later) {
+  const std::optional<Duration> later_age = decode_quorum_age(later);
+  return earlier.has_leader() && later.term() > earlier.term() && later_age &&
+         later.quorum_start_time_s() == get_generation(later.term()) &&
+         decode_quorum_age(earlier) > later_age;
+}
+
+bool has_had_leader(const MemberState& state) {
+  return state.log.get_last_position().term > get_first_term(get_generation(state.get_term()));
+}
+
+// True if this log has no confirmed entry that the sender's history lacks; if that history has run
+// throughout this one; or if it lists this member, as only its quorum or an operator can arrange.
+bool is_succeeded_by_sender(const MemberState& state, const Message& message) {
+  const LogPosition origin = decode_position(message.configuration().origin());
+  return !has_had_leader(state) || has_outlasted(message, state.make_message(state.get_id())) ||
+         (get_generation(origin.term) == get_generation(state.get_term()) &&
+          state.log.get_last_position() <= origin) ||
+         std::ranges::count(get_members(message.configuration()), state.get_id()) > 0;
+}
+
+// Returns the origin of either generation if it is in the other, and otherwise 0.
+LogIndex find_shared_index(const MemberState& state, const Message& message) {
+  const auto& [origin, earlier_term] =
+      message.term() > state.get_term()
+          ? std::pair(message.configuration().origin(), state.get_term())
+          : std::pair(state.log.get_configuration().origin(), message.term());
+  return get_generation(origin.term()) == get_generation(earlier_term) ? origin.index() : 0;
 }
 
 }  // namespace
@@ -65,10 +83,8 @@ bool Node::Implementation::accept_other_generation(BrainTime now, const Message&
   // a leader. Only a reply from the leader itself shows that the generation still runs.
   const proto::RaftHistoryReply& response = message.history_reply();
   const bool is_fresh = response.incarnation() == state.get_incarnation(state.get_id());
-  const bool is_from_version_1 = !message.has_configuration();
-  const bool is_leader_confirmed = is_from_version_1 || (is_fresh && response.is_from_leader());
   const bool can_join = can_join_generation(message);
-  if (can_join && (is_fresh || is_from_version_1)) {
+  if (can_join && is_fresh) {
     advance_term(now, message.term());
     return true;
   }
@@ -76,14 +92,23 @@ bool Node::Implementation::accept_other_generation(BrainTime now, const Message&
     recovery->record_other_generation(message);
   }
   const bool must_yield = !can_join && must_yield_to_generation(now, message);
-  if (!must_yield && has_outlasted_sender(state, message)) {
+  if (!must_yield && has_outlasted(state.make_message(state.get_id()), message)) {
     state.outlasted_generation =
         std::max(state.outlasted_generation, get_history_rank(message).generation);
   }
-  if (must_yield && (is_leader_confirmed || !has_sender_a_leader(message))) {
-    replacement_state.emplace();
-    step_down(now);
-  } else if (!message.has_history_reply() || response.requests_reply()) {
+  if (must_yield && (!message.has_leader() || (is_fresh && response.is_from_leader()))) {
+    if (is_succeeded_by_sender(state, message)) {
+      discard_log(now);
+      return false;
+    }
+    // Precedence depends on clocks, so it only suspends this history until an operator chooses.
+    state.rival = {MemberId{message.sender_id()}, get_generation(message.term()),
+                   find_shared_index(state, message), now};
+    if (!recovery) {
+      start_recovery(now);
+    }
+  }
+  if (!message.has_history_reply() || response.requests_reply()) {
     const MemberId sender_id{message.sender_id()};
     Message reply = state.make_message(sender_id);
     proto::RaftHistoryReply& own_reply = *reply.mutable_history_reply();
@@ -101,20 +126,23 @@ bool Node::Implementation::accept_other_generation(BrainTime now, const Message&
   return false;
 }
 
+void Node::Implementation::discard_log(BrainTime now) {
+  replacement_state.emplace();
+  step_down(now);
+}
+
 // True if this log is a prefix of every log of the sender's generation.
 bool Node::Implementation::can_join_generation(const Message& message) const {
   const bool is_later = message.term() > state.get_term();
   if (state.log.get_last_index() == 0) {
-    return !state.has_leader && (is_later || has_sender_a_leader(message));
+    return !state.has_leader && (is_later || message.has_leader());
   }
   // Each replica of a restore proposes a generation, and all take the highest.
   return is_later && state.is_unused_restore() && has_same_restore(state.log, message);
 }
 
 bool Node::Implementation::must_yield_to_generation(BrainTime now, const Message& message) const {
-  const bool has_never_had_leader =
-      state.log.get_last_position().term <= get_first_term(get_generation(state.get_term()));
-  if (!has_sender_a_leader(message)) {
+  if (!message.has_leader()) {
     return recovery && recovery->has_majority_in_other_generations();
   }
   // The terms date the two histories, unless a reinstatement has reversed their order.
@@ -134,7 +162,7 @@ bool Node::Implementation::must_yield_to_generation(BrainTime now, const Message
   if (sender_claim.generation > own_claim.generation) {
     return is_leader_overdue(now);
   }
-  return has_never_had_leader;
+  return !has_had_leader(state);
 }
 
 bool Node::Implementation::is_leader_overdue(BrainTime now) const {
@@ -201,6 +229,7 @@ void Node::Implementation::start_generation(BrainTime now, const std::vector<Mem
   entry.set_term(state.get_term());
   *entry.mutable_configuration() =
       make_next_configuration(state.log.get_configuration(), {state.get_id()}, members);
+  encode_position(state.log.get_last_position(), *entry.mutable_configuration()->mutable_origin());
   state.log.append_entry(std::move(entry));
   election.start_election(now);
   state.suspend_messages();

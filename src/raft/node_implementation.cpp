@@ -21,7 +21,8 @@ Node::Implementation::Implementation(BrainTime now, Options options,
 }
 
 void Node::Implementation::handle_message(BrainTime now, Message& message) {
-  const std::uint64_t group_id = state.options.group_id;  // See MemberState::make_message.
+  // Release 0.4.0 inverts the id while a generation has no leader.
+  const std::uint64_t group_id = state.options.group_id;
   if (is_stopped() || (message.group_id() != group_id && message.group_id() != ~group_id) ||
       message.receiver_id() != state.get_id().value) {
     return;
@@ -40,7 +41,7 @@ void Node::Implementation::handle_message(BrainTime now, Message& message) {
     advance_term(now, message.term());
   }
   if (message.has_quorum_start_time_s() && is_for_this_incarnation(message)) {
-    state.learn_quorum_start(message, wall_time);
+    state.learn_quorum_start(message);
   }
   if (leader) {
     leader->notify_if_removed(MemberId{message.sender_id()});
@@ -267,6 +268,7 @@ void Node::Implementation::start_recovery(BrainTime now) {
 void Node::Implementation::finish_recovery(BrainTime now) {
   const std::vector<MemberId> forced_members = recovery->get_forced_members();
   recovery.reset();
+  state.rival.reset();
   state.is_recovering = false;
   // A time from a peer is kept, because this clock may be behind.
   if (!state.quorum_start_time_s) {

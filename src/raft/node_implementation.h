@@ -24,6 +24,7 @@ class Node::Implementation {
   void handle_disconnection(BrainTime now, MemberId member_id);
   bool install_snapshot(BrainTime now, const SnapshotMetadata& metadata);
   Result<> force_recovery(BrainTime now);
+  void discard_log(BrainTime now);
   void drain_output(BrainTime now, Output& output);
   [[nodiscard]] BrainTime get_next_deadline() const;
 

@@ -139,6 +139,14 @@ RecoveryScope Recovery::get_scope() const {
                       .covered_generation = state_.records.covered_generation,
                       .has_committed_work = state_.records.has_committed_work,
                       .read_error = state_.records.read_error};
+  if (state_.rival) {
+    scope.rival = fmt::format(
+        "member {} holds another history, generation={}, which may lack the entries from index={} "
+        "to "
+        "{}",
+        state_.rival->member_id.value, state_.rival->generation, state_.rival->shared_index + 1,
+        state_.log.get_last_index());
+  }
   for (const MembershipRecord& record : state_.records.memberships) {
     if (record.generation == get_generation(state_.get_term())) {
       scope.min_voter_change_count =
@@ -231,7 +239,10 @@ void Recovery::evaluate_round(BrainTime now) {
   if (seed_deadline_ && now >= *seed_deadline_) {
     seed_deadline_.reset();
   }
-  if (has_recovery_quorum(replies_, get_scope())) {
+  // Otherwise the members of a running quorum could recover from each other in turn.
+  const bool is_suspended =
+      state_.rival && now < state_.rival->contact_time + 2 * state_.options.max_election_timeout;
+  if (!is_suspended && has_recovery_quorum(replies_, get_scope())) {
     force_deadline_.reset();
     forced_members_.clear();
     adopt_target(now);
@@ -349,7 +360,7 @@ std::string Recovery::describe_progress() const {
     std::string text = replies_.empty() ? "asking the other members"
                                         : describe_missing_quorum(replies_, get_scope());
     for (const auto& [member_id, other] : other_generations_) {
-      if (!replies_.contains(member_id)) {
+      if (!replies_.contains(member_id) && !state_.rival) {
         text += fmt::format("; member {} holds another {}, in generation={}", member_id.value,
                             other.is_unused_restore ? "backup" : "history", other.generation);
       }

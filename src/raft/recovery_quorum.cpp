@@ -93,12 +93,16 @@ std::string describe_record_conflict(const RecoveryReplies& replies, const Recov
            "site's id; restore its backup, give a new site another id with `fleetbrain site add`, "
            "or move that id's files out of every revoked_keys/";
   }
+  // A history that is about to start a generation has been chosen.
+  if (!scope.rival.empty() && scope.covered_generation != kMaxGeneration) {
+    return scope.rival + "; both are kept until `fleetbrain ledger choose`";
+  }
   for (const auto& [member_id, reply] : replies) {
     if (reply.replacing_generation > scope.covered_generation) {
       return fmt::format(
           "the records of member {} show that the site continued in generation={}, which these "
-          "replicas lack; start a replica of that generation, or follow the recovery checklist "
-          "with `fleetbrain ledger force-recover`",
+          "replicas lack; start a replica of that generation, or keep this history with "
+          "`fleetbrain ledger choose`",
           member_id.value, reply.replacing_generation);
     }
   }

@@ -10,9 +10,8 @@
 
 #include "fleetbrain/identifiers.h"
 #include "fleetbrain/time.h"
-#include "ledger/numbering/generation.h"
-#include "ledger/numbering/membership_record.h"
 #include "proto/raft.pb.h"
+#include "raft/generation.h"
 
 namespace fleetbrain::raft {
 
@@ -200,7 +199,8 @@ struct Status {
   std::vector<MemberStatus> members;
   bool is_changing_membership = false;
   Duration election_timeout{};
-  std::string waiting_reason;  // What a recovery, or a leader's member change, waits for.
+  std::optional<MemberId> rival_id;  // Holds the history that has suspended this member.
+  std::string waiting_reason;        // What a recovery, or a leader's member change, waits for.
 };
 
 }  // namespace fleetbrain::raft

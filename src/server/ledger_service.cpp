@@ -4,9 +4,6 @@
 
 #include "ledger/replica/outbox.h"
 #include "server/absent_disk.h"
-#include "server/generation_files.h"
-#include "server/membership_files.h"
-#include "server/recovery_record_files.h"
 #include "server/server_status.h"
 #include "storage/pinned_directory.h"
 #include "storage/rocksdb_disk.h"
@@ -111,42 +108,51 @@ void LedgerService::send_peer_message(BrainId receiver_id, proto::PeerMessage me
 
 WallTime LedgerService::get_wall_time() { return std::chrono::system_clock::now(); }
 
-template <typename Record>
-Result<std::vector<Record>> LedgerService::load_records(const auto& function) {
-  std::vector<Record> all_records;
-  const Result<> result =
-      records_.read_records([&](const std::filesystem::path& directory) -> Result<> {
-        const auto records = function(directory);
-        RETURN_IF_ERROR(records);
-        all_records.insert(all_records.end(), records->begin(), records->end());
-        return {};
-      });
-  RETURN_IF_ERROR(result);
-  return all_records;
+SiteRecords LedgerService::make_records(SiteId site_id) const {
+  const SiteConfig* site = config_->find_site(site_id);
+  return {site_id, site != nullptr ? site->group_id : 0};
+}
+
+void LedgerService::save_records(SiteRecords records, bool is_posted) {
+  const std::string label = get_site_label(*config_, records.site_id);
+  const auto write = [records = std::move(records)](const std::filesystem::path& directory) {
+    return save_site_records(directory, records);
+  };
+  is_posted ? records_.post_write(label, write) : records_.write_records(label, write);
+}
+
+template <typename Part>
+Result<Part> LedgerService::load_records(SiteId site_id, Part SiteRecords::*part) {
+  SiteRecords records = make_records(site_id);
+  RETURN_IF_ERROR(records_.read_records(
+      [&](const auto& directory) { return load_site_records(directory, records); }));
+  return std::move(records.*part);
+}
+
+void LedgerService::migrate_records(SiteId site_id) {
+  records_.post_write(get_site_label(*config_, site_id),
+                      [site_id, group_id = make_records(site_id).group_id](const auto& directory) {
+                        return migrate_site_records(directory, site_id, group_id);
+                      });
 }
 
 void LedgerService::save_revocations(SiteId site_id,
                                      const std::vector<KeyRevocation>& revocations) {
-  records_.write_records(get_site_label(*config_, site_id), [=](const auto& directory) {
-    return save_key_revocations(directory, site_id, revocations);
-  });
+  save_records({.site_id = site_id, .revocations = revocations}, /*is_posted=*/false);
 }
 
 Result<std::vector<KeyRevocation>> LedgerService::load_revocations(SiteId site_id) {
-  return load_records<KeyRevocation>(
-      [&](const auto& directory) { return load_key_revocations(directory, site_id); });
+  return load_records(site_id, &SiteRecords::revocations);
 }
 
 void LedgerService::save_reported_revocations(SiteId site_id, const proto::LoadReportReply& reply) {
-  std::vector<MinKeyGeneration> generations;
+  SiteRecords records{site_id};
   for (const proto::Revocation& revocation : reply.revocations()) {
-    generations.push_back(
+    records.min_key_generations.push_back(
         {site_id, RobotId{revocation.robot_id()}, revocation.min_key_generation()});
   }
-  if (!generations.empty()) {
-    records_.post_write(get_site_label(*config_, site_id), [generations](const auto& directory) {
-      return save_min_key_generations(directory, generations);
-    });
+  if (!records.min_key_generations.empty()) {
+    save_records(std::move(records), /*is_posted=*/true);
   }
 }
 
@@ -165,27 +171,17 @@ std::vector<MinKeyGeneration> LedgerService::load_recorded_key_generations() con
 }
 
 void LedgerService::save_membership(SiteId site_id, MembershipRecord record) {
-  const SiteConfig& site = *config_->find_site(site_id);
-  records_.write_records(site.name, [group_id = site.group_id, record](const auto& directory) {
-    return save_membership_file(directory, group_id, record);
-  });
+  SiteRecords records = make_records(site_id);
+  records.history.memberships = {record};
+  save_records(std::move(records), /*is_posted=*/false);
 }
 
 void LedgerService::save_generation(SiteId site_id, GenerationRecord record) {
-  records_.write_records(get_site_label(*config_, site_id), [=](const auto& directory) {
-    return save_generation_file(directory, site_id, record);
-  });
+  save_records({.site_id = site_id, .history = {.generations = {record}}}, /*is_posted=*/false);
 }
 
 Result<HistoryRecords> LedgerService::load_history_records(SiteId site_id) {
-  const auto memberships = load_records<MembershipRecord>([&](const auto& directory) {
-    return load_membership_files(directory, config_->find_site(site_id)->group_id);
-  });
-  RETURN_IF_ERROR(memberships);
-  const auto generations = load_records<GenerationRecord>(
-      [&](const auto& directory) { return load_generation_files(directory, site_id); });
-  RETURN_IF_ERROR(generations);
-  return HistoryRecords{*memberships, *generations};
+  return load_records(site_id, &SiteRecords::history);
 }
 
 void LedgerService::log_event(Severity severity, SiteId site_id, std::string_view message) {
@@ -198,17 +194,11 @@ void LedgerService::log_event(Severity severity, SiteId site_id, std::string_vie
 }
 
 void LedgerService::save_recovery_record(SiteId site_id, const proto::RecoveryRecord& record) {
-  records_.post_write(get_site_label(*config_, site_id), [=](const auto& directory) {
-    return save_recovery_files(directory, site_id, record);
-  });
+  save_records({.site_id = site_id, .recovery = record}, /*is_posted=*/true);
 }
 
 Result<proto::RecoveryRecord> LedgerService::load_recovery_record(SiteId site_id) {
-  proto::RecoveryRecord record;
-  const Result<> result = records_.read_records(
-      [&](const auto& directory) { return load_recovery_files(directory, site_id, record); });
-  RETURN_IF_ERROR(result);
-  return record;
+  return load_records(site_id, &SiteRecords::recovery);
 }
 
 void LedgerService::handle_peer_message(BrainId sender_id, std::string_view bytes) {

@@ -7,11 +7,12 @@
 #include <string>
 
 #include "config/config_file.h"
+#include "ledger/recovery/record_directories.h"
+#include "ledger/recovery/site_records.h"
 #include "ledger/replica/ledger_node.h"
 #include "server/peer/peer_link_monitor.h"
 #include "server/peer/peer_receiver.h"
 #include "server/peer/peer_sender.h"
-#include "server/record_directories.h"
 #include "storage/rocksdb_disk.h"
 
 namespace fleetbrain {
@@ -66,9 +67,14 @@ class LedgerService final : public LedgerClient, private LedgerEnvironment {
     return records_.get_change_count();
   }
 
-  // Concatenates the results of `function` for both directories.
-  template <typename Record>
-  Result<std::vector<Record>> load_records(const auto& function);
+  void migrate_records(SiteId site_id) override;
+
+  // Returns the ids of the site, without any record.
+  [[nodiscard]] SiteRecords make_records(SiteId site_id) const;
+  // A posted write returns before it is durable.
+  void save_records(SiteRecords records, bool is_posted);
+  template <typename Part>
+  Result<Part> load_records(SiteId site_id, Part SiteRecords::*part);
   void save_reported_revocations(SiteId site_id, const proto::LoadReportReply& reply);
   void handle_peer_message(BrainId sender_id, std::string_view bytes);
   void report_silent_peers(BrainTime now);

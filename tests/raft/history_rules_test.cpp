@@ -156,25 +156,12 @@ TEST_F(HistoryRuleTest, AMemberWithoutALeaderLooksForALaterGenerationAndYieldsTo
   }
 }
 
-TEST_F(HistoryRuleTest, FollowsALeaderOfVersion1IntoALaterGeneration) {
-  const Term term = get_first_term(1) + 1;
-  deliver_message(make_append(1, term, {1, 1}, /*entry_count=*/0));
-  EXPECT_TRUE(node->is_obsolete());
-  start_node({}, StoredState{});
-  deliver_message(make_append(1, term, {1, 1}, /*entry_count=*/0));
-  EXPECT_EQ(node->get_term(), term);
-}
-
-TEST_F(HistoryRuleTest, AGenerationWithoutALeaderIsHiddenFromBuildsOfVersion1) {
-  const Options options{.group_id = 5};
-  restart_node(options);
-  EXPECT_EQ(sent_messages.back().group_id(), options.group_id);
-  start_in_generation(three_voters, options);
-  EXPECT_EQ(sent_messages.back().group_id(), ~options.group_id);
-  Message append = make_append(1, node->get_term(), get_status().last_position, /*entry_count=*/0);
-  append.set_group_id(options.group_id);
+TEST_F(HistoryRuleTest, AcceptsTheInvertedGroupIdOfRelease040) {
+  restart_node({.group_id = 5});
+  Message append = make_append(1, /*term=*/2, {1, 1}, /*entry_count=*/0);
+  append.set_group_id(~std::uint64_t{5});
   deliver_message(append);
-  EXPECT_EQ(sent_messages.back().group_id(), options.group_id);
+  EXPECT_EQ(node->get_term(), 2U);
 }
 
 TEST_F(HistoryRuleTest, AForcedGenerationIsSentOnlyOnceItIsSynced) {

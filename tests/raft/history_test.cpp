@@ -341,7 +341,52 @@ TEST_F(HistoryTest, ARestartedSoleVoterDoesNotLeadBesideAReachableLeader) {
   group->settings.min_delay = group->settings.max_delay = 30ms;
   group->start_member(group->members[0]);
   EXPECT_FALSE(group->run_until([&] { return count_leaders() != 1; }, 2s));
-  EXPECT_EQ(group->obsolete_log_count, 1U);
+  EXPECT_EQ(group->get_status(group->members[0]).rival_id, group->members[1].id);
+}
+
+// Neither clock offset nor the order of the starts may decide which log survives.
+TEST_F(HistoryTest, AColdStartAfterAMistakenRecoveryKeepsTheCommittedEntries) {
+  for (const Duration clock_offset : {-600s, 0s, 600s}) {
+    SCOPED_TRACE(clock_offset.count());
+    start_group({});
+    SimulatedMember& forced = get_follower(1);
+    forced.wall_clock_offset = clock_offset;
+    group->isolate_member(forced.id);
+    group->run_for(1s);
+    const LogIndex index = commit_commands(5);
+    force_recovery(forced);
+    ASSERT_TRUE(wait_for_leadership(forced));
+    stop_all_members();
+    group->cut_links.clear();
+    group->start_member(forced);
+    for (SimulatedMember& member : group->members) {
+      group->run_for(5s);
+      if (!member.node) {
+        group->start_member(member);
+      }
+    }
+    group->run_for(5s);
+    EXPECT_EQ(group->obsolete_log_count, 0U);
+    for (const SimulatedMember& member : group->members) {
+      if (&member != &forced) {
+        EXPECT_THAT(group->get_status(member).waiting_reason, HasSubstr("ledger choose"));
+        EXPECT_GE(group->get_status(member).last_position.index, index);
+      }
+    }
+  }
+}
+
+TEST_F(HistoryTest, OldMembersThatAForcedGenerationContainsYieldWithoutAChoice) {
+  start_group({});
+  commit_commands(5);
+  ASSERT_TRUE(wait_for_convergence());
+  stop_all_members();
+  group->start_member(group->members[0]);
+  force_recovery(group->members[0]);
+  ASSERT_TRUE(wait_for_leadership(group->members[0]));
+  group->start_stopped_members();
+  group->run_for(2s);
+  EXPECT_EQ(group->obsolete_log_count, 2U);
 }
 
 TEST_F(HistoryTest, ReplacedVotersOnOldDisksWaitForTheConfiguredReplicas) {

@@ -18,6 +18,8 @@ class ObsoleteLeaderTest : public ScriptedNodeTest, public testing::WithParamInt
         make_next_configuration(get_status().configuration, make_ids({7}), make_ids({7}));
     if (GetParam()) {
       message.set_term(get_first_term(1) + 1);
+      encode_position(get_status().last_position,
+                      *message.mutable_configuration()->mutable_origin());
       message.set_has_leader(true);
       message.mutable_history_reply()->set_incarnation(message.incarnations(0).number());
       message.mutable_history_reply()->set_is_from_leader(true);

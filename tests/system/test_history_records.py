@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from local_cluster import LocalCluster, wait_until
+from record_files import list_records
 from test_ledger_histories import (
     FORCE_RECOVERY, get_quarantined_stores, get_site_generation, submit_tasks)
 from test_ledger_operations import LEDGER, get_hold, get_status, read_task_states
@@ -70,8 +71,8 @@ def test_quorum_that_outlasts_a_drill_restarts(
         cluster.directory / "secrets/revoked_keys")
     drill.start_brain(0)
     drill.restore_site(tmp_path / "backup")
-    record_name = f"secrets/revoked_keys/v1-site-0-terms-0-{get_site_generation(drill)}.history"
-    wait_until((cluster.directory / record_name).exists)
+    record = f"v1-site-0-terms-0-{get_site_generation(drill)}.history"
+    wait_until(lambda: list_records(cluster.directory / "secrets", record))
     cluster.stop_brains()
     cluster.start_brains()
     assert get_hold(cluster) is None
@@ -100,6 +101,10 @@ def test_reinstated_history_survives_a_power_cut(cluster: LocalCluster,
     cluster.stop_brains()
     for brain_id in range(3):
         cluster.start_brain(brain_id)
+    wait_until(lambda: "ledger choose" in
+               cluster.send_request("GET", "/v1/brain", brain_id=2).text)
+    assert get_site_generation(cluster) == generation
+    cluster.run_command("ledger", "choose", "north", 0)
     wait_until((cluster.get_data_directory(2) / "site-0.quarantined-1").exists)
     assert get_site_generation(cluster) == generation
     assert read_task_states(cluster) == expected_states

@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from local_cluster import LocalCluster, run_fleetbrain, wait_until
+from record_files import list_records, remove_records
 from test_ledger_operations import (
     LEDGER, TASKS, get_hold, get_status, read_task_states, restore_backup)
 
@@ -38,6 +39,11 @@ def get_site_generation(cluster: LocalCluster) -> int:
 
 def get_quarantined_stores(cluster: LocalCluster) -> list[list[int]]:
     return [replica["quarantined_stores"] for replica in get_status(cluster)["replicas"]]
+
+
+def count_data_records(cluster: LocalCluster, pattern: str) -> list[int]:
+    return [len(list_records(cluster.get_data_directory(brain_id), pattern))
+            for brain_id in range(cluster.brain_count)]
 
 
 @pytest.fixture(name="backup_path")
@@ -90,7 +96,15 @@ def test_second_forced_history_is_quarantined_and_can_be_reinstated(cluster: Loc
     assert generations[0] < generations[1]
     cluster.start_brain(0)
     directory = cluster.get_data_directory(0)
+    wait_until(lambda: "ledger choose" in str(get_status(cluster)["replicas"][0]["detail"]))
+    assert [(replica["generation"], replica["quarantined_stores"])
+            for replica in get_status(cluster)["replicas"][:2]] == [(generations[0], []),
+                                                                    (generations[1], [])]
+    choose = ("ledger", "choose", "north")
+    assert "no reachable replica" in cluster.run_command(*choose, 7, expected_status=1).stderr
+    cluster.run_command(*choose, generations[1])
     wait_until(lambda: get_quarantined_stores(cluster)[0])
+    assert get_hold(cluster) is None
     assert get_status(cluster)["leader"] == 1
     assert read_task_states(cluster) == states[1]
 
@@ -130,7 +144,7 @@ def test_generation_exceeds_one_that_a_fast_clock_chose(cluster: LocalCluster,
         restore_backup(cluster, backup_path, brain_id, "--generation", fast_generation)
     cluster.start_brains()
     assert get_site_generation(cluster) == fast_generation
-    wait_until(lambda: list(cluster.directory.glob("secrets/*/*.generation")))
+    wait_until(lambda: list_records(cluster.directory / "secrets", "*.generation"))
     cluster.run_command("ledger", "backup", "north", cluster.directory / "fast.backup")
     cluster.restore_site(backup_path)
     assert get_site_generation(cluster) > fast_generation
@@ -154,10 +168,10 @@ def test_resume_needs_the_name_of_a_robot_enrolled_after_the_backup(
     shutil.copytree(cluster.directory / "secrets", tmp_path / "operator/secrets")
     options = ("--config", shutil.copy(cluster.config_path, tmp_path / "operator"))
     run_fleetbrain(*options, "robot", "enroll", "north", "5-6", "--output-directory", tmp_path)
-    wait_until(lambda: len(list(cluster.directory.glob("data/*/*/*.robot"))) == 6)
-    for path in (tmp_path / "operator" if writer == "brain" else cluster.directory).glob(
-            "secrets/*/*.robot"):
-        path.unlink()
+    wait_until(lambda: count_data_records(cluster, "*.robot") == [2, 2, 2])
+    cluster.stop_brains()
+    remove_records((tmp_path / "operator" if writer == "brain" else cluster.directory) / "secrets",
+                   "*.robot")
     cluster.restore_site(tmp_path / "backup")
     resume = (*options, "ledger", "resume", "north")
     result = run_fleetbrain(*resume, expected_status=1)
@@ -217,8 +231,8 @@ def test_revocation_outlives_a_restore(cluster: LocalCluster, backup_path: Path,
         for arguments in (("disable", "north", 5), ("disable", "north", 6),
                           ("enroll", "north", 6, "--output-directory", tmp_path)):
             run_fleetbrain("--config", config_path, "robot", *arguments)
-        # Matches .disabled and .enrolled. The .minimum files appear at other times.
-        wait_until(lambda: len(list(cluster.directory.glob("data/*/*/*-key-*led"))) == 9)
+        # Matches .disabled and .enrolled. The .minimum records appear at other times.
+        wait_until(lambda: count_data_records(cluster, "*-key-*led") == [3, 3, 3])
         shutil.rmtree(cluster.directory / records)
         shutil.copytree(operator_directory / records, cluster.directory / records)
     restore_brains(cluster, backup_path, range(3))
@@ -254,8 +268,7 @@ def test_replaced_members_on_old_disks_leave_one_ledger(
         shutil.copytree(old_data / str(brain_id) / old_path,
                         cluster.get_data_directory(brain_id) / old_path)
     if evidence != "secrets":
-        for path in cluster.directory.glob("secrets/*/*-membership-*"):
-            path.unlink()
+        remove_records(cluster.directory / "secrets", "*-membership-*")
     for brain_id in range(3):
         cluster.start_brain(brain_id)
     wait_until(lambda: expected_text in cluster.send_request("GET", LEDGER).text)

@@ -103,6 +103,18 @@ def test_empty_log_file_accepts_the_loss_of_a_deleted_log(stopped_brain: LocalCl
     assert cluster.send_request("GET", "/v1/sites/north/status").parse_json()["hold"] is not None
 
 
+def test_restore_refuses_what_verify_rejects(create_cluster: Callable[..., LocalCluster]) -> None:
+    cluster = create_cluster(brain_count=1)
+    directory = cluster.get_data_directory(0)
+    path = Path(__file__).parent / "fixtures/missing_tasks.backup"
+    restore = ("ledger", "restore", "north", path, "--id", 0, "--data-directory", directory)
+    assert "has lost records" in cluster.run_command(*restore, expected_status=1).stderr
+    assert not (directory / "site-0").exists()
+    cluster.run_command(*restore, "--accept-data-loss")
+    cluster.start_brains()
+    assert cluster.run_json_command("task", "list", "north")
+
+
 def test_backup_verify_reports_missing_tasks() -> None:
     """Release 0.3.0 made the backup from a replica that had opened a truncated manifest."""
     path = Path(__file__).parent / "fixtures/missing_tasks.backup"

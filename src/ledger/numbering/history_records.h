@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "ledger/numbering/membership_record.h"
+#include "ledger/numbering/generation.h"
 
 namespace fleetbrain {
 

@@ -32,6 +32,11 @@ void encode_report(const NodeContext& context, const ReplicaStatus& status,
   report.set_last_index(status.last_index);
   report.set_commit_index(status.commit_index);
   report.set_applied_index(status.applied_index);
+  report.set_task_count(status.task_count);
+  report.set_pick_count(status.pick_count);
+  if (status.rival_id) {
+    report.set_rival_id(status.rival_id->value);
+  }
   report.set_detail(status.detail);
   report.mutable_quarantined_stores()->Add(status.quarantined_stores.begin(),
                                            status.quarantined_stores.end());
@@ -85,6 +90,10 @@ Result<> execute_on_replica(BrainTime now, const NodeContext& context, Replica& 
   if (request.has_force_recovery()) {
     replica.modify_raft().set_wall_time(context.environment.get_wall_time());
     return force_recovery(now, replica, request.force_recovery());
+  }
+  if (request.has_choose_history()) {
+    replica.choose_history(now, request.choose_history());
+    return {};
   }
   if (request.has_read_snapshot()) {
     *reply.mutable_snapshot_chunk() =

@@ -57,6 +57,8 @@ class LedgerEnvironment {
   virtual Result<proto::RecoveryRecord> load_recovery_record(SiteId /*site_id*/) {
     return proto::RecoveryRecord{};
   }
+  // Converts the records that earlier releases wrote, once no member can run one of those.
+  virtual void migrate_records(SiteId /*site_id*/) {}
   // Called before any client learns of the commit; see holds_log_entry in ledger/replica/offline.h.
   virtual void observe_commit(const CommitEvent& /*event*/) {}
 };

@@ -28,7 +28,7 @@ bool addresses_member(const raft::Message& message, const SiteConfig& site) {
   if (message.has_append_request()) {
     return message.group_id() == site.group_id;
   }
-  // See raft::MemberState::make_message for the inverted group_id.
+  // Release 0.4.0 inverts the id while a generation has no leader.
   return message.has_recovery_request() &&
          (message.group_id() == site.group_id || message.group_id() == ~site.group_id) &&
          message.recovery_request().is_receiver_member();

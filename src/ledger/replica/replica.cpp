@@ -135,6 +135,16 @@ bool Replica::is_from_other_history(const raft::Message& message) const {
          raft::get_generation(message.term()) != raft::get_generation(raft_.get_term());
 }
 
+void Replica::choose_history(BrainTime now, const proto::AdminRequest::ChooseHistory& choice) {
+  raft::Node& raft = modify_raft();
+  if (raft::get_generation(raft.get_term()) != choice.generation()) {
+    raft.discard_log(now);
+  } else if (choice.starts_generation() && has_data() &&
+             raft.get_role() == raft::Role::kRecovering) {
+    store_.set_reinstated(true);  // The other history can have run tasks that are queued here.
+  }
+}
+
 raft::Node& Replica::modify_raft() {
   has_output_ = true;
   return raft_;
@@ -158,6 +168,7 @@ ReplicaStatus Replica::get_status(BrainTime now) const {
   if (!problem.empty()) {
     detail += (detail.empty() ? "" : "; ") + problem;
   }
+  const proto::SiteRecord& record = get_state().get_history().get_record();
   const ReplicaRole role = to_replica_role(status.role, is_serving());
   const bool is_following =
       role == ReplicaRole::kFollower && status.leader_id && !is_copying_snapshot;
@@ -173,6 +184,9 @@ ReplicaStatus Replica::get_status(BrainTime now) const {
           .last_index = status.last_position.index,
           .commit_index = status.commit_index,
           .applied_index = status.applied_index,
+          .task_count = record.submitted_count(),
+          .pick_count = record.pick_count(),
+          .rival_id = status.rival_id,
           .ledger_version = get_ledger_version(),
           .detail = std::move(detail)};
 }

@@ -28,6 +28,7 @@ class Replica {
     service_host_->confirm_read(std::move(callback));
   }
   void handle_sync_completion(BrainTime now, const SyncCompletion& completion);
+  void choose_history(BrainTime now, const proto::AdminRequest::ChooseHistory& choice);
   void update_config(BrainTime now);
   // Does all queued and due work.
   void handle_timeout(BrainTime now);
@@ -38,7 +39,7 @@ class Replica {
   [[nodiscard]] const raft::Node& get_raft() const { return raft_; }
   SnapshotSender& get_snapshot_sender() { return snapshot_sender_; }
   [[nodiscard]] bool is_serving() const { return service_host_->is_serving(); }
-  [[nodiscard]] const SiteState& get_state() { return service_host_->get_service().get_state(); }
+  [[nodiscard]] const SiteState& get_state() const { return service_host_->get_state(); }
   [[nodiscard]] bool has_data() const { return store_.has_data(); }
   // True while closing the store, or any other sync, would block on a stalled disk.
   [[nodiscard]] bool has_stalled_sync() const { return has_stalled_sync_; }

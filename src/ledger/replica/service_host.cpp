@@ -300,6 +300,10 @@ void ServiceHost::save_external_records() {
       record.ByteSizeLong() > 0) {
     context_.environment.save_recovery_record(site_id_, record);
   }
+  if (service_.get_ledger_version() >= kLedgerVersion5 &&
+      !std::exchange(has_migrated_records_, true)) {
+    context_.environment.migrate_records(site_id_);
+  }
   const RobotRegistry& robots = service_.get_state().get_robots();
   if (saved_revocation_change_count_ != robots.get_revocation_change_count()) {
     saved_revocation_change_count_ = robots.get_revocation_change_count();

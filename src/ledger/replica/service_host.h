@@ -32,6 +32,7 @@ class ServiceHost : public SiteHost {
   void request_generation(std::uint32_t used_generation) override;
 
   SiteService& get_service() { return service_; }
+  [[nodiscard]] const SiteState& get_state() const { return service_.get_state(); }
   // True between SiteService::start_leadership and stop_leadership.
   [[nodiscard]] bool is_serving() const { return is_serving_; }
 
@@ -74,6 +75,7 @@ class ServiceHost : public SiteHost {
   // Each robot's get_next_permit_number when this replica joined its current quorum. A boot and a
   // permit raise that number.
   std::optional<std::map<RobotId, std::uint64_t>> initial_permit_numbers_;
+  bool has_migrated_records_ = false;
   bool has_saved_records_ = false;
   std::uint64_t saved_revocation_change_count_ = 0;
   // Raft refuses commands during a leadership transfer, which can fail. They wait here in order.

@@ -21,7 +21,7 @@ bool is_client_write(const proto::LedgerRequest& request) {
   const proto::AdminRequest& admin = request.admin_request();
   return is_repeatable_write(request) || needs_write_id(request) || request.has_release_robot() ||
          admin.has_change_members() || admin.has_declare_lost() || admin.has_force_recovery() ||
-         admin.has_bootstrap();
+         admin.has_bootstrap() || admin.has_choose_history();
 }
 
 bool is_repeatable_write(const proto::LedgerRequest& request) {

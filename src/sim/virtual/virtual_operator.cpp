@@ -6,6 +6,7 @@
 
 #include "sim/scenario/scenario_file.h"
 #include "sim/virtual/doubt_resolver.h"
+#include "sim/virtual/history_choice.h"
 #include "sim/virtual/key_revocation.h"
 #include "sim/virtual/site_resumption.h"
 #include "sim/virtual/task_cancellation.h"
@@ -94,7 +95,15 @@ std::vector<std::uint32_t> VirtualOperator::advance_procedures() {
         // An earlier resumption may still await the response to its request.
         std::ranges::move(plan_resumption(context_, fault.site),
                           std::back_inserter(resumptions_[fault.site]));
+        history_choices_.try_emplace(fault.site);
       }
+    }
+  }
+  // After the faults, so that the run has suspended replicas, and the choice meets a leader.
+  for (auto& [site, procedure] : history_choices_) {
+    if (advance_procedure(procedure) && procedures_.empty() &&
+        context_.get_time() > context_.scenario.warmup + context_.scenario.duration) {
+      procedure = plan_history_choice(context_, site);
     }
   }
   for (auto& entry : resumptions_) {

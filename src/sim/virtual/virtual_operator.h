@@ -45,6 +45,7 @@ class VirtualOperator {
   std::map<std::uint32_t, Procedure> procedures_;  // By fault.
   // By site. They follow their faults, because robots need no resume to regain cloud control.
   std::map<std::uint32_t, Procedure> resumptions_;
+  std::map<std::uint32_t, Procedure> history_choices_;  // By site, from its first recovery on.
 };
 
 }  // namespace fleetbrain::sim

@@ -13,6 +13,7 @@ from case_harness import IS_CONTROL, finish_case
 from cluster_harness import SITE, Cluster
 from leads_support import create_resolved_pick
 from recovery_support import read_site_status, restore_backup, start_suction_arms, wait_for_reports
+from stored_files_harness import count_records
 
 
 class SeparateHostsCluster(Cluster):
@@ -50,7 +51,7 @@ cluster.kill_brains(2)  # A restart does not write the records either.
 cluster.start_brains()
 time.sleep(3)
 record_counts = [
-    len(list(cluster.get_data_directory(brain_id).glob("revoked_keys/*.resolved")))
+    count_records(cluster.get_data_directory(brain_id), ".resolved")
     for brain_id in cluster.brain_ids
 ]
 

@@ -13,6 +13,7 @@ import time
 from case_harness import IS_CONTROL, finish_case, require_condition, wait_until
 from cluster_harness import SITE, SITE_PATH, Cluster, format_counts
 from recovery_support import read_site_status, restore_backup, wait_for_reports
+from stored_files_harness import count_records
 
 TASK_COUNT = 100
 SYNC_DELAY_MS = 10
@@ -83,7 +84,7 @@ cluster.kill_brains()
 record_directory = cluster.directory / "secrets/revoked_keys"
 for source_directory in cluster.directory.glob("data/*/revoked_keys"):
     shutil.copytree(source_directory, record_directory, dirs_exist_ok=True)
-record_count = len(list(record_directory.glob("*.resolved")))
+record_count = count_records(record_directory.parent, ".resolved")
 restore_backup(cluster, "north.backup")
 wait_for_reports(cluster)
 states = [task["state"] for task in cluster.read_tasks().values()]

@@ -4,7 +4,7 @@ import shutil
 import time
 
 from access_support import TcpProxy
-from case_harness import require_condition, reserve_ports
+from case_harness import require_condition, reserve_ports, wait_until
 from cluster_harness import SITE, SITE_PATH, Cluster
 
 ISOLATED_ID = 2
@@ -83,3 +83,17 @@ class FourBrainCluster(PartitionedCluster, SeparateSecretsCluster):
         api_url = f"http://127.0.0.1:{self.get_api_port(0)}"
         self.run_command("ledger", "replace", SITE, ISOLATED_ID, 3, "--api", api_url)
         self.change_settings(replicas=[0, 1, 3])
+
+    def choose_first_history(self):
+        """Runs `ledger choose` once the status asks for it. Returns the replicas of that status."""
+
+        def find_waiting_replicas():
+            replicas = self.call_api("GET", f"{SITE_PATH}/ledger")["replicas"]
+            details = [str(replica["detail"]) for replica in replicas if not replica["generation"]]
+            return sum("ledger choose" in detail for detail in details) == 3 and replicas
+
+        replicas = require_condition(
+            wait_until(find_waiting_replicas, 15), "no status names `ledger choose` within 15 s"
+        )
+        self.run_command("ledger", "choose", SITE, 0)
+        return replicas

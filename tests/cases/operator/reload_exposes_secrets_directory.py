@@ -10,6 +10,7 @@ import time
 
 from case_harness import IS_CONTROL, finish_case, require_condition
 from cluster_harness import SITE_PATH, Cluster
+from stored_files_harness import count_records
 
 POLICY = """
     import threading
@@ -46,7 +47,7 @@ cluster.call_api("POST", f"{SITE_PATH}/robots/7/enroll")
 time.sleep(6)
 reports = re.findall(r"has_access=(\w+)", (cluster.directory / "brain-0.log").read_text())
 require_condition(reports, "the worker printed no report")
-record_count = len(list(secrets_directory.glob("revoked_keys/*-7.robot")))
+record_count = count_records(secrets_directory, "-7.robot")
 finish_case(
     reports[-1] == "False" and record_count == 1,
     f"the isolated worker reports has_access={reports[-1]} for cluster.key; the secrets "

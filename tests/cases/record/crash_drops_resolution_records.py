@@ -68,8 +68,8 @@ require_condition(set(list_states()) == {"picked"}, "the restart lost a resoluti
 time.sleep(3)
 
 cluster.kill_brains()
-for record_path in cluster.directory.glob("data/*/revoked_keys/*"):
-    (cluster.directory / "secrets/revoked_keys" / record_path.name).touch()
+for directory in cluster.directory.glob("data/*/revoked_keys"):
+    shutil.copytree(directory, cluster.directory / "secrets/revoked_keys", dirs_exist_ok=True)
 restore_backup(cluster, backup_path)
 resume_site(cluster)
 states = list_states()

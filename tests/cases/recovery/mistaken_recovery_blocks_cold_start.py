@@ -1,4 +1,4 @@
-"""A healthy site must restart by itself after a power cut, once all its members run (LED-1).
+"""A site that the record of another history stops must continue whole after one command (LED-1).
 
 Brain 2 is cut off and force-recovered by mistake. The running quorum replaces it with brain 3, and
 confirms more tasks. Every brain loses power before the partition ends. Brain 2 stays off, and
@@ -24,6 +24,8 @@ for brain_id in (0, 1, 3):
         dirs_exist_ok=True,
     )
     cluster.start_brain(brain_id)
+if not IS_CONTROL:
+    cluster.choose_first_history()
 tasks = wait_until(lambda: cluster.read_tasks_if_available(0), 15) or {}
 detail = cluster.call_api("GET", f"{SITE_PATH}/ledger")["replicas"][0]["detail"]
 finish_case(len(tasks) == 3, f"{len(tasks)} of 3 confirmed tasks can be read; detail={detail}")

@@ -22,6 +22,7 @@ from recovery_support import (
     pick_once_with_each_arm,
     start_suction_arms,
 )
+from stored_files_harness import count_records
 
 USER_ID = 65534
 CRASHING_ARM = """
@@ -60,7 +61,8 @@ cluster.run_command("task", "resolve", SITE, task_id, "picked")
 cluster.run_command("robot", "disable", SITE, 1)
 record_directory = cluster.directory / "secrets/revoked_keys"
 require_condition(
-    wait_until(lambda: any(record_directory.glob("*.resolved")), 5), "the resolution has no record"
+    wait_until(lambda: count_records(record_directory.parent, ".resolved"), 5),
+    "the resolution has no record"
 )
 cluster.kill_brains()
 

@@ -18,6 +18,7 @@ from recovery_support import (
     resume_site,
     start_suction_arms,
 )
+from stored_files_harness import count_records
 
 SLOW_ARM = """
     with open_runtime() as runtime:
@@ -47,7 +48,7 @@ cluster.run_command("ledger", "backup", SITE, "newer.backup")
 restore_backup(cluster, "older.backup")
 cluster.run_command("task", "resolve", SITE, task_id, "picked")
 require_condition(
-    wait_until(lambda: any(cluster.directory.glob("secrets/revoked_keys/*.resolved")), 5),
+    wait_until(lambda: count_records(cluster.directory / "secrets", ".resolved"), 5),
     "the resolution has no record",
 )
 restore_backup(cluster, "newer.backup")

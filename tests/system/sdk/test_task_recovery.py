@@ -9,6 +9,7 @@ from arm_driver import list_picked_tasks, run_until, run_until_saved, start_runt
 from fleetbrain.client import ApiError, Client
 from fleetbrain.robot import PickOutcome, PickState
 from local_cluster import LocalCluster, wait_until
+from record_files import list_records
 from toy_arm import ToyArm
 
 
@@ -77,7 +78,7 @@ def test_resolution_outlives_a_restore_and_the_robots_disk(cluster: LocalCluster
         run_until(arm, lambda _: client.get_task(task_id).state == "in_doubt")
         client.resolve_task(client.get_task(task_id), "picked")
         _, cursor = read_feed(cluster, "0")
-        wait_until(lambda: list(cluster.directory.glob("secrets/*/*.resolved")))
+        wait_until(lambda: list_records(cluster.directory / "secrets", "*.resolved"))
         cluster.restore_site(tmp_path / "backup")
         assert client.submit_task(task_id, payload={}).state == "picked"
         assert list_picked_tasks(cluster) == [task_id]

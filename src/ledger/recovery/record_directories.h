@@ -13,8 +13,8 @@
 
 namespace fleetbrain {
 
-// The two parents of a brain's marker files (config/marker_files.h): its secrets directory and its
-// data directory. A thread writes to them, repeats failed writes, and polls them for changes.
+// The two parents of a brain's record files: its secrets directory and its data directory. A thread
+// writes to them, repeats failed writes, merges their files, and polls them for changes.
 class RecordDirectories {
  public:
   using Operation = std::function<Result<>(const std::filesystem::path& parent_directory)>;
@@ -29,7 +29,7 @@ class RecordDirectories {
   void write_records(const std::string& site_label, const Operation& write);
   void post_write(std::string site_label, Operation write);
 
-  // Increases when the set of generation files changes, or becomes readable or unreadable.
+  // Increases when the set of generation records changes, or becomes readable or unreadable.
   [[nodiscard]] std::uint64_t get_change_count() const { return change_count_; }
 
  private:
@@ -48,7 +48,7 @@ class RecordDirectories {
   std::vector<Operation> failed_writes_;
   std::vector<std::int64_t> change_times_;
   bool is_listing_due_ = true;
-  std::set<std::string> generation_paths_;
+  std::set<std::string> generation_lines_;
 };
 
 }  // namespace fleetbrain

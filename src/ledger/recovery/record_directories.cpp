@@ -1,12 +1,12 @@
-#include "server/record_directories.h"
+#include "ledger/recovery/record_directories.h"
 
 #include <sys/stat.h>
 
 #include <boost/asio/post.hpp>
 
-#include "config/marker_files.h"
 #include "fleetbrain/time.h"
-#include "server/generation_files.h"
+#include "ledger/recovery/record_files.h"
+#include "ledger/recovery/site_records.h"
 #include "storage/pinned_directory.h"
 #include "support/common/check.h"
 #include "support/logging/log.h"
@@ -77,7 +77,7 @@ void RecordDirectories::detect_changes() {
   std::vector<std::int64_t> change_times;
   for (const std::filesystem::path& directory : {secrets_directory_, data_directory_}) {
     struct stat status {};
-    std::ignore = stat((directory / kMarkerDirectoryName).c_str(), &status);
+    std::ignore = stat((directory / kRecordDirectoryName).c_str(), &status);
     change_times.insert(change_times.end(), {status.st_ctim.tv_sec, status.st_ctim.tv_nsec});
   }
   // Timestamps are coarse, so a second listing follows each change.
@@ -85,18 +85,16 @@ void RecordDirectories::detect_changes() {
   if (!std::exchange(is_listing_due_, has_changed) && !has_changed) {
     return;
   }
-  std::set<std::string> paths;
+  RecordLines generation_lines;
   const Result<> result = read_records([&](const std::filesystem::path& directory) -> Result<> {
-    const auto names = list_marker_files(directory);
-    RETURN_IF_ERROR(names);
-    for (const std::string& name : *names) {
-      if (name.ends_with(kGenerationFileSuffix)) {
-        paths.insert(directory / name);
-      }
-    }
+    std::ignore = merge_record_files(directory);  // The directory may be read-only.
+    const Result<RecordLines> lines = read_record_lines(directory);
+    RETURN_IF_ERROR(lines);
+    std::ranges::copy_if(*lines, std::inserter(generation_lines, generation_lines.end()),
+                         [](const auto& line) { return line.ends_with(kGenerationRecordSuffix); });
     return {};
   });
-  if (std::exchange(generation_paths_, paths) != paths || !result) {
+  if (std::exchange(generation_lines_, generation_lines) != generation_lines || !result) {
     ++change_count_;
   }
 }

@@ -1,9 +1,9 @@
-#include "server/record_directories.h"
+#include "ledger/recovery/record_directories.h"
 
 #include <gtest/gtest.h>
 
-#include "config/marker_files.h"
 #include "fixtures/temporary_directory.h"
+#include "ledger/recovery/record_files.h"
 
 namespace fleetbrain {
 namespace {
@@ -14,11 +14,11 @@ TEST(RecordDirectoriesTest, RepeatsAFailedWrite) {
   {
     RecordDirectories records(directory.get_path() / "secrets", data_directory);
     records.write_records("north", [](const std::filesystem::path& parent_directory) {
-      return create_marker_files(parent_directory, {"record"});
+      return add_record_lines(parent_directory, SiteId{}, {"record"});
     });
     ASSERT_TRUE(create_directory(data_directory));
   }
-  EXPECT_TRUE(exists(data_directory / kMarkerDirectoryName / "record"));
+  EXPECT_EQ(*read_record_lines(data_directory), RecordLines{"record"});
 }
 
 }  // namespace
