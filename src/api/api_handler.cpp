@@ -180,6 +180,12 @@ Result<> run_route(const Route& route, RouteRequest& request, const HttpCallback
   if (!route.action.empty()) {
     RETURN_IF_ERROR(add_audit_entry(route, request));
     request.write_id = compute_write_id(request);
+    // Its client may have timed out and moved on, although the connection is open.
+    if (constexpr Duration kMaxKeylessAge = 1s;
+        request.write_id.empty() && request.http.unread_time > kMaxKeylessAge) {
+      callback(request.now, make_problem_response(429, "this server read the request too late"));
+      return {};
+    }
   }
   return route.handler(request, callback);
 }

@@ -187,6 +187,12 @@ Result<> check_transition_count(const std::string& path, BackupSummary backup) {
 }
 
 Result<> check_completeness(const std::string& path, const BackupSummary& backup) {
+  const auto entry = backup.record_counts.find(KeyPrefix::kTombstone);
+  if (const std::uint64_t count = entry != backup.record_counts.end() ? entry->second : 0;
+      count < backup.site_record.tombstone_count()) {
+    return Error{fmt::format("{} holds {} of {} purged ids: its replica has lost records", path,
+                             count, backup.site_record.tombstone_count())};
+  }
   RETURN_IF_ERROR(check_task_count(path, backup));
   return check_transition_count(path, backup);
 }

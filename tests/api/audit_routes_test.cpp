@@ -15,6 +15,8 @@ TEST_F(AuditRoutesTest, RecordsAcceptedActionsAndNoRefusedOne) {
   post_json(kTasksPath + "/a%2Fb/cancel?reason=" + std::string(1025, 'x'), "", 400);
   send_request(
       make_request("POST", kTasksPath + "/a%2Fb/cancel?reason=out+of%0Astock", "", "submit"));
+  post_json(kSitePath + "/robots/1/release", "", 429);  // The leader is new.
+  site.advance_time(1s);
   post_json(kSitePath + "/robots/1/release", "");
   post_json(kSitePath + "/robots/1/disable", R"({"key_generation":0})");
   const json entries = get_entries();

@@ -46,6 +46,26 @@ TEST_F(IdempotencyKeyTest, LateCopyKeepsANewerPriority) {
   EXPECT_EQ(post_with_key("2", kPriorityPath, R"({"priority":1})")["priority"], 1);
 }
 
+TEST_F(IdempotencyKeyTest, WithoutAKeyAnEarlierPriorityDoesNotReturn) {
+  submit_task("a");
+  for (const char* body : {R"({"priority":0})", R"({"priority":1})", R"({"priority":1})"}) {
+    post_json(kPriorityPath, body);
+  }
+  post_with_key("1", kPriorityPath, R"({"priority":900})");
+  post_json(kPriorityPath, R"({"priority":0})", 409);
+  post_json(kPriorityPath, R"({"priority":1})", 409);
+  EXPECT_EQ(get_task("a")["priority"], 900);
+  EXPECT_EQ(post_with_key("2", kPriorityPath, R"({"priority":1})")["priority"], 1);
+}
+
+TEST_F(IdempotencyKeyTest, WithoutAKeyAnActionThatHasWaitedUnreadIsRefused) {
+  HttpRequest request = make_request("POST", kRobotPath + "/disable", "");
+  request.unread_time = 1100ms;
+  parse_response(send_request(request), 429);
+  request.headers.push_back({"idempotency-key", "1"});
+  parse_response(send_request(request), 200);
+}
+
 TEST_F(IdempotencyKeyTest, CopyOfARefusedWriteIsRefused) {
   const json refusal = post_with_key("1", kPriorityPath, R"({"priority":1})", 404);
   submit_json({{"id", "a"}, {"priority", 900}});

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "fixtures/site/memory_state_store.h"
 #include "protocol/quarantine.h"
 
 namespace fleetbrain {
@@ -24,7 +25,8 @@ class QuarantineListTest : public testing::Test {
 
   proto::LoadReportReply send_report(const proto::LoadReport& report = {}) {
     proto::LoadReportReply reply;
-    list.exchange_quarantines(now, report, reply);
+    MemoryStateStore store;
+    list.exchange_quarantines(now, RobotRegistry(store), report, reply);
     return reply;
   }
 

@@ -295,6 +295,16 @@ TEST_F(RetryTest, SuspendedRobotIsListedAndItsReleaseStartsATrial) {
   EXPECT_EQ(robot.take_task().task_id(), "a");
 }
 
+TEST_F(RetryTest, ReleaseOfASuspendedRobotOutlivesItsLeader) {
+  suspend_robot();
+  submit_task("a");
+  proto::LedgerRequest request;
+  request.mutable_release_robot()->set_robot_id(1);
+  ASSERT_EQ(site.call_ledger(request).status(), proto::LedgerResponse::STATUS_OK);
+  site.crash_leader();
+  EXPECT_EQ(robot.take_task().task_id(), "a");
+}
+
 TEST_F(RetryTest, SuspendedRobotKeepsItsPinnedTasks) {
   suspend_robot();
   submit_task("shared");

@@ -40,10 +40,15 @@ void QuarantineList::end_task_delays(std::uint32_t robot_id) {
   std::erase_if(task_delays_, [&](const auto& delay) { return delay.second.robot_id == robot_id; });
 }
 
-void QuarantineList::exchange_quarantines(BrainTime now, const proto::LoadReport& report,
+void QuarantineList::exchange_quarantines(BrainTime now, const RobotRegistry& robots,
+                                          const proto::LoadReport& report,
                                           proto::LoadReportReply& reply) {
   for (const proto::Quarantine& message : report.quarantines()) {
     merge_report(now, message);
+    if (const RobotId robot_id{message.robot_id()};
+        get_sequence(robot_id) <= robots.get_robot(robot_id).released_quarantine_sequence()) {
+      end_quarantine(now, robot_id);
+    }
   }
   std::erase_if(entries_, [&](const auto& entry) {
     return now >= std::max(entry.second.reported_end_time, entry.second.recovery_time) +
@@ -58,6 +63,11 @@ void QuarantineList::exchange_quarantines(BrainTime now, const proto::LoadReport
     set_remaining_time(now, entry->second.end_time,
                        *reply.add_quarantines() = entry->second.message);
   }
+}
+
+std::uint64_t QuarantineList::get_sequence(RobotId robot_id) const {
+  const auto entry = entries_.find(robot_id.value);
+  return entry != entries_.end() ? entry->second.message.sequence() : 0;
 }
 
 void QuarantineList::end_quarantine(BrainTime now, RobotId robot_id) {

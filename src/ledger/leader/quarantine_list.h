@@ -5,19 +5,22 @@
 
 #include "fleetbrain/identifiers.h"
 #include "fleetbrain/time.h"
+#include "ledger/state/robot_registry.h"
 #include "proto/site_status.pb.h"
 
 namespace fleetbrain {
 
 // Relays each brain's quarantines to the site's other brains. It is soft state: a new leader
-// rebuilds it from the next load reports.
+// rebuilds it from the next load reports, and from the releases in `robots`.
 class QuarantineList {
  public:
   // A longer list reaches each brain in consecutive replies.
   static constexpr std::size_t kMaxReplyCount = 32;
 
-  void exchange_quarantines(BrainTime now, const proto::LoadReport& report,
-                            proto::LoadReportReply& reply);
+  void exchange_quarantines(BrainTime now, const RobotRegistry& robots,
+                            const proto::LoadReport& report, proto::LoadReportReply& reply);
+  // Returns the sequence of the robot's newest quarantine, or 0 if no brain has reported one.
+  [[nodiscard]] std::uint64_t get_sequence(RobotId robot_id) const;
   // Ends the robot's quarantine, if it has one, on every brain.
   void end_quarantine(BrainTime now, RobotId robot_id);
   [[nodiscard]] bool is_quarantined(BrainTime now, RobotId robot_id) const;

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "ledger/leader/lease_planning.h"
+#include "ledger/placement/site_subset.h"
 #include "ledger/state/responses.h"
 #include "ledger/state/state_records.h"
 #include "ledger/state/task_retention.h"
@@ -108,7 +109,7 @@ void SiteLeader::handle_load_report(BrainTime now, const proto::LoadReport& repo
   } else {
     reply = context_.placement.handle_load_report(now, report);
   }
-  quarantines_.exchange_quarantines(now, report, reply);
+  quarantines_.exchange_quarantines(now, context_.state.get_robots(), report, reply);
   dispatcher_.list_waiting_robots(now, report, reply);
   reply.set_revocation_version(context_.state.get_history().get_record().revocation_version());
   if (reply.revocation_version() != report.revocation_version()) {
@@ -312,6 +313,34 @@ void SiteLeader::set_robot_access(const LedgerRequest& call, LedgerCallback call
       });
 }
 
+void SiteLeader::release_robot(BrainTime now, RobotId robot_id, const LedgerCallback& callback) {
+  if (LedgerResponse status = monitor_.get_robot_status(now, robot_id); !is_ok(status)) {
+    return callback(now, std::move(status));
+  }
+  const std::uint64_t sequence = quarantines_.get_sequence(robot_id);
+  if (sequence == 0 && now < context_.start_time + 4 * kLoadReportInterval) {
+    return callback(now, make_error_response(LedgerResponse::STATUS_OVERLOADED,
+                                             "the new leader awaits the brains' quarantines"));
+  }
+  const auto finish = [this, robot_id, sequence, callback](BrainTime time, LedgerResponse result) {
+    if (is_ok(result)) {
+      if (quarantines_.get_sequence(robot_id) == sequence) {
+        quarantines_.end_quarantine(time, robot_id);
+      }
+      dispatcher_.allow_trial(time, robot_id);
+      result = monitor_.get_robot_status(time, robot_id);
+    }
+    callback(time, std::move(result));
+  };
+  if (context_.commands.get_ledger_version() < kLedgerVersion5) {
+    return finish(now, {});
+  }
+  proto::Operation operation;
+  operation.mutable_release_robot()->set_robot_id(robot_id.value);
+  operation.mutable_release_robot()->set_quarantine_sequence(sequence);
+  context_.commands.submit_operation(operation, finish);
+}
+
 void SiteLeader::record_action(const LedgerRequest& call, LedgerCallback callback) {
   if (context_.commands.get_ledger_version() < kLedgerVersion3) {
     return context_.commands.confirm_read(std::move(callback));  // The site has no audit log yet.
@@ -377,10 +406,7 @@ void SiteLeader::handle_read(const LedgerRequest& request, LedgerCallback callba
         } else if (request.has_read_picks()) {
           feed_reader_.read_picks(now, request.read_picks(), callback);
         } else if (request.has_release_robot()) {
-          const RobotId robot_id{request.release_robot().robot_id()};
-          quarantines_.end_quarantine(now, robot_id);
-          dispatcher_.allow_trial(now, robot_id);
-          callback(now, monitor_.get_robot_status(now, robot_id));
+          release_robot(now, RobotId{request.release_robot().robot_id()}, callback);
         } else {
           callback(now, read_state(now, request));
         }

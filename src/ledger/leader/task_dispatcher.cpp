@@ -318,7 +318,10 @@ void TaskDispatcher::expire_candidates(BrainTime now) {
 }
 
 bool TaskDispatcher::is_trial_due(BrainTime now, const proto::RobotOperation& operation) {
-  const Trials first_trials{operation.boot_count(), 0, now + get_trial_backoff(0)};
+  const auto& robot = context_.state.get_robots().get_robot(RobotId{operation.robot_id()});
+  const bool is_released = robot.released_permit_number() == get_next_permit_number(robot);
+  const Trials first_trials{operation.boot_count(), 0,
+                            is_released ? now : now + get_trial_backoff(0)};
   Trials& trials = trials_.try_emplace(RobotId{operation.robot_id()}, first_trials).first->second;
   // An idle robot's restart usually follows a repair. During an attempt, the task may be its cause.
   const bool was_idle = !std::exchange(trials.has_open_attempt, false);

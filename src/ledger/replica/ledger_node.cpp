@@ -396,9 +396,6 @@ class LedgerNode::Implementation {
     } else if (request.has_admin_request()) {
       callback(now, execute_admin_request(now, context_, *supervisor, request.admin_request()));
     } else {
-      if (request.has_purge_tasks()) {
-        received_writes_.record_purge();
-      }
       supervisor->access_replica(now, [&](Replica& replica) {
         replica.handle_request(now, request, std::move(callback));
       });

@@ -75,10 +75,7 @@ bool has_definite_refusal(const proto::LedgerResponse& response) {
 class ReceivedWrites::Attempt {
  public:
   Attempt(ReceivedWrites& writes, Key key, bool is_repeatable)
-      : writes_(writes),
-        key_(std::move(key)),
-        is_repeatable_(is_repeatable),
-        purge_count_(writes.purge_count_) {}
+      : writes_(writes), key_(std::move(key)), is_repeatable_(is_repeatable) {}
   Attempt(const Attempt&) = delete;
   Attempt& operator=(const Attempt&) = delete;
   ~Attempt() { end_attempt(is_repeatable_); }
@@ -94,14 +91,13 @@ class ReceivedWrites::Attempt {
       return;
     }
     if (const auto entry = writes_.permissions_.find(key_); entry != writes_.permissions_.end()) {
-      entry->second = purge_count_;
+      entry->second = true;
     }
   }
 
   ReceivedWrites& writes_;
   Key key_;
   bool is_repeatable_;
-  std::uint64_t purge_count_;
   bool has_ended_ = false;
 };
 
@@ -110,7 +106,7 @@ bool ReceivedWrites::admit_write(const Key& key, bool is_repeatable, LedgerCallb
   const auto [entry, is_new] = permissions_.try_emplace(key);
   if (is_new) {
     keys_by_age_.push_back(key);
-  } else if (std::exchange(entry->second, std::nullopt) != purge_count_) {
+  } else if (!std::exchange(entry->second, false)) {
     return false;
   }
   if (keys_by_age_.size() > kMaxKeyCount) {

@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <deque>
 #include <map>
-#include <optional>
 #include <utility>
 
 #include "fleetbrain/identifiers.h"
@@ -39,19 +38,13 @@ class ReceivedWrites {
 
   // Returns false for a copy that must not be executed. Otherwise it wraps `callback`.
   [[nodiscard]] bool admit_write(const Key& key, bool is_repeatable, LedgerCallback& callback);
-  // After a purge, a copy of an accepted submission could create its task again.
-  void record_purge() { ++purge_count_; }
 
  private:
   class Attempt;
 
-  // Absent unless a copy may be executed, which then holds while `purge_count_` has this value.
-  using CopyPermission = std::optional<std::uint64_t>;
-
-  std::map<Key, CopyPermission> permissions_;
+  std::map<Key, bool> permissions_;  // Whether a copy may be executed.
   // The limit is a count and no time, because a pause of this process delays the copies too.
   std::deque<Key> keys_by_age_;
-  std::uint64_t purge_count_ = 0;
 };
 
 }  // namespace fleetbrain

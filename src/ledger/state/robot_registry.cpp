@@ -264,6 +264,15 @@ void RobotRegistry::record_presence(const proto::PresenceOperation& operation) {
   write_robot(robot_id);
 }
 
+void RobotRegistry::record_release(const proto::ReleaseOperation& operation) {
+  const RobotId robot_id{operation.robot_id()};
+  proto::RobotRecord& robot = modify_robot(robot_id);
+  robot.set_released_quarantine_sequence(
+      std::max(robot.released_quarantine_sequence(), operation.quarantine_sequence()));
+  robot.set_released_permit_number(get_next_permit_number(robot));
+  write_robot(robot_id);
+}
+
 void RobotRegistry::count_permit(RobotId robot_id, std::uint64_t acknowledged_pick_count) {
   proto::RobotRecord& robot = modify_robot(robot_id);
   robot.set_acknowledged_pick_count(acknowledged_pick_count);

@@ -70,6 +70,7 @@ class RobotRegistry {
   // Stores the report, the sdk_version and the labels of `operation`, where present.
   void record_report(const proto::RobotOperation& operation);
   void record_presence(const proto::PresenceOperation& operation);
+  void record_release(const proto::ReleaseOperation& operation);
   void count_permit(RobotId robot_id, std::uint64_t acknowledged_pick_count);
   // `time_ms` is 0 before version 4.
   void count_failed_grasp(RobotId robot_id, std::int64_t time_ms);

@@ -302,6 +302,9 @@ proto::LedgerResponse SiteState::apply_operation(TaskTransaction& transaction,
     case proto::Operation::kRecordPresence:
       robots_.record_presence(operation.record_presence());
       break;
+    case proto::Operation::kReleaseRobot:
+      robots_.record_release(operation.release_robot());
+      break;
     case proto::Operation::kPurgeTasks:
       return purge_tasks(transaction, operation.purge_tasks());
     case proto::Operation::BODY_NOT_SET:

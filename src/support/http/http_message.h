@@ -24,6 +24,7 @@ struct HttpRequest {
   std::string target;  // The path and the query, percent-encoded.
   std::vector<HttpHeader> headers;
   std::string body;
+  Duration unread_time{};  // Set by a server for a POST: how long it has waited in its socket.
   // Set by a server. Call it only on the handler's thread, before the response.
   std::function<bool()> is_client_closed;
 };

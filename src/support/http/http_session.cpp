@@ -75,8 +75,7 @@ tcp_info read_tcp_info(TcpSocket& socket) {
 
 // True if the request has waited in the socket for so long that its client may have repeated it on
 // another server. A client may close its direction of the connection right after the request.
-bool is_stale_request(TcpSocket& socket, const HttpServerSettings& settings) {
-  const tcp_info info = read_tcp_info(socket);
+bool is_stale_request(const tcp_info& info, const HttpServerSettings& settings) {
   return info.tcpi_last_data_recv * 1ms > (info.tcpi_state == TCP_ESTABLISHED
                                                ? settings.max_write_age
                                                : settings.max_closed_write_age);
@@ -263,7 +262,9 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
   }
 
   void dispatch_request() {
-    if (request_.method == "POST" && is_stale_request(get_socket(), state_->settings)) {
+    const tcp_info info = request_.method == "POST" ? read_tcp_info(get_socket()) : tcp_info{};
+    request_.unread_time = info.tcpi_last_data_recv * 1ms;
+    if (is_stale_request(info, state_->settings)) {
       send_response(make_problem_response(429, "this server read the request too late"),
                     /*keeps_alive=*/false);
       return;

@@ -8,6 +8,7 @@ Control: the brains are killed 10 s after the last resolution.
 """
 
 import os
+import shutil
 import subprocess
 import time
 

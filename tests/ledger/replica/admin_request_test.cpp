@@ -36,6 +36,39 @@ TEST(AdminRequestTest, ADeclarationDoesNotApplyToALaterStart) {
   EXPECT_TRUE(cluster.run_until(has_leader, 3s));
 }
 
+TEST(AdminRequestTest, ConfirmedReleaseOutlivesItsLeaderAndEndsNoLaterQuarantine) {
+  constexpr std::uint32_t kForwarder = 4;
+  TestCluster cluster({});
+  cluster.bootstrap_disks();
+  cluster.start_brains();
+  cluster.run_for(3s);
+  proto::LedgerRequest request;
+  request.mutable_set_robot_access()->set_robot_id(1);
+  ASSERT_TRUE(is_ok(cluster.call_ledger(kForwarder, request)));
+  const auto report_quarantine = [&](std::uint64_t sequence) {
+    proto::LedgerRequest report;
+    proto::Quarantine& quarantine = *report.mutable_load_report()->add_quarantines();
+    quarantine.set_robot_id(1);
+    quarantine.set_sequence(sequence);
+    quarantine.set_remaining_ms(100'000);
+    quarantine.set_duration_ms(100'000);
+    return cluster.call_ledger(kForwarder, report)
+        .load_report_reply()
+        .quarantines(0)
+        .remaining_ms();
+  };
+  ASSERT_GT(report_quarantine(5), 0);
+  request.mutable_release_robot()->set_robot_id(1);
+  ASSERT_TRUE(is_ok(cluster.call_ledger(kForwarder, request)));
+  cluster.kill_brain(cluster.find_leader().value());
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.find_leader().has_value(); }));
+  // The new leader cannot know yet what a release would have to end.
+  EXPECT_EQ(cluster.call_ledger(kForwarder, request).status(),
+            proto::LedgerResponse::STATUS_OVERLOADED);
+  EXPECT_EQ(report_quarantine(5), 0);
+  EXPECT_GT(report_quarantine(6), 0);
+}
+
 TEST(AdminRequestTest, CopyOfARecordedReleaseKeepsALaterQuarantine) {
   constexpr std::uint32_t kForwarder = 4;
   TestCluster cluster({});

@@ -83,17 +83,6 @@ TEST_F(WriteCopyTest, LeaderIgnoresACopyOfARefusedSubmission) {
             Response::STATUS_NOT_FOUND);
 }
 
-TEST_F(WriteCopyTest, LeaderIgnoresACopyOfAnAcceptedSubmissionAfterAPurge) {
-  start_site();
-  submit_tasks(cluster, kForwarder, "b", 1);
-  proto::LedgerRequest purge = make_get_request("b0");
-  purge.mutable_purge_tasks();
-  cluster.call_ledger(leader, purge);
-  const std::uint64_t last_index = cluster.get_status(leader).last_index;
-  deliver_first_copy();
-  EXPECT_EQ(cluster.get_status(leader).last_index, last_index);
-}
-
 TEST_F(WriteCopyTest, CopyOfAnAuditRecordAddsNoEntry) {
   start_site();
   proto::LedgerRequest request;
