@@ -26,7 +26,8 @@ def submit_tasks(cluster: LocalCluster, prefix: str, task_count: int) -> dict[st
 
 def restore_brains(cluster: LocalCluster, path: Path, brain_ids: Iterable[int]) -> None:
     for brain_id in brain_ids:
-        cluster.stop_brain(brain_id)
+        if brain_id in cluster.processes:
+            cluster.stop_brain(brain_id)
         shutil.rmtree(cluster.get_data_directory(brain_id))
         restore_backup(cluster, path, brain_id)
     cluster.start_brains()
@@ -172,7 +173,7 @@ def test_resume_needs_the_name_of_a_robot_enrolled_after_the_backup(
     cluster.stop_brains()
     remove_records((tmp_path / "operator" if writer == "brain" else cluster.directory) / "secrets",
                    "*.robot")
-    cluster.restore_site(tmp_path / "backup")
+    restore_brains(cluster, tmp_path / "backup", range(3))
     resume = (*options, "ledger", "resume", "north")
     result = run_fleetbrain(*resume, expected_status=1)
     assert "again: 5-6" in result.stderr
@@ -233,6 +234,7 @@ def test_revocation_outlives_a_restore(cluster: LocalCluster, backup_path: Path,
             run_fleetbrain("--config", config_path, "robot", *arguments)
         # Matches .disabled and .enrolled. The .minimum records appear at other times.
         wait_until(lambda: count_data_records(cluster, "*-key-*led") == [3, 3, 3])
+        cluster.stop_brains()
         shutil.rmtree(cluster.directory / records)
         shutil.copytree(operator_directory / records, cluster.directory / records)
     restore_brains(cluster, backup_path, range(3))

@@ -195,6 +195,8 @@ def test_cluster_operations_match_their_schemas(cluster: LocalCluster) -> None:
     client.call("bootstrapLedger", expected_status=409)
     client.call("forceLedgerRecovery", {"accept_data_loss": True, "generation": 1}, 409)
     client.call("declareLedgerMembersLost", {"members": [2]}, 409)
+    client.call("chooseLedgerHistory", {"generation": 1}, 409)
+    client.call("chooseLedgerHistory", {"generation": 0}, 202)
     client.call("changeLedgerMembers", {"members": [0, 1, 2]}, 202)
     client.call("resumeLedger", {"generation": 1}, 409)
     client.call("resumeLedger", {"generation": 0, "accept_unreported": [3]})

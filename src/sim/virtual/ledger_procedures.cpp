@@ -70,6 +70,10 @@ Result<BrainList> LedgerProcedures::choose_stopped_brains(const Fault& fault) {
   }
   const std::uint32_t generation = context_.ledger.get_auditor().get_generation(SiteId{site_});
   for (const std::uint32_t brain : members) {
+    if (brain < context_.scenario.virtual_time.outdated_brain_count &&
+        !context_.ledger.get_context().upgraded_brains.contains(brain)) {
+      return Error{fmt::format("brain={} is outdated", brain)};
+    }
     if (to_unix_seconds(context_.ledger.get_wall_time(brain)) < generation) {
       return Error{fmt::format("the clock of brain={} is before generation={}", brain, generation)};
     }

@@ -63,7 +63,7 @@ TEST(AdminRequestTest, ConfirmedReleaseOutlivesItsLeaderAndEndsNoLaterQuarantine
   cluster.kill_brain(cluster.find_leader().value());
   ASSERT_TRUE(cluster.run_until([&] { return cluster.find_leader().has_value(); }));
   // The new leader cannot know yet what a release would have to end.
-  EXPECT_EQ(cluster.call_ledger(kForwarder, request).status(),
+  EXPECT_EQ(cluster.call_ledger(cluster.find_leader().value(), request).status(),
             proto::LedgerResponse::STATUS_OVERLOADED);
   EXPECT_EQ(report_quarantine(5), 0);
   EXPECT_GT(report_quarantine(6), 0);
