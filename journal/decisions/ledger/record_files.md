@@ -1,0 +1,17 @@
+# Records in checksummed files
+
+**Problem.** Each record outside the ledger was the name of an empty file. A name has no checksum and 255 bytes, a directory grew by one file
+for each robot and resolution, and four parsers in two directories each listed it.
+
+| Option | Result |
+|---|---|
+| One file for each site, with a lock | Rejected unbuilt: the checklist merges hosts by copying, which would overwrite it. A paused brain would hold the lock of a shared directory |
+| Protobuf content | Rejected unbuilt: the names must stay readable, so that is a second encoding of every record |
+| Immutable files of the same text, named by their SHA-256, merged above 8 | Chosen. Copying merges, no lock is needed, and `sha256sum` and `grep` work |
+| A new directory | Rejected: units, mounts and scripts name `revoked_keys/` |
+
+A reader lists again until it sees no unread file, because one listing can miss both a merged file and its inputs.
+Names are migrated at ledger version 5, when no member can return to 0.4.0. Until then, a 0.4.0 brain that shares the directory keeps its own.
+
+**Cost.** A write takes two syncs in place of one. A damaged file stops a cold start of its site until it is replaced, as an unreadable directory does.
+Old purge positions are no longer removed; version 5 writes none.
