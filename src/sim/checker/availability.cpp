@@ -38,6 +38,7 @@ void apply_fault(const AppliedFault& applied, Duration time, BrainState& brain) 
 
 std::vector<BrainState> get_brain_states(const RunContext& context, Duration time) {
   std::vector<BrainState> brains;
+  brains.reserve(context.brains.size());
   for (const BrainRecord& record : context.brains) {
     brains.push_back({.is_stopped = time < record.ready_time || time >= record.removal_time});
   }

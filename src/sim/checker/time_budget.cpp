@@ -87,6 +87,7 @@ TimeBudget TimeBudgetTotals::make_budget() const {
     }
   }
   std::vector<SlowSubject> brains;
+  brains.reserve(brains_.size());
   for (const auto& [brain, entry] : brains_) {
     brains.push_back(summarize_latencies(format_brain_name(brain), entry.latencies));
   }

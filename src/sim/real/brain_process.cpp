@@ -227,6 +227,7 @@ ResourceUsage BrainProcess::finish_measurement() {
 std::vector<Event> BrainProcess::read_events(Duration now) const {
   const Duration timeline_origin = read_boot_clock() - now;
   std::vector<Event> events;
+  events.reserve(exit_times_.size());
   for (const Duration time : exit_times_) {
     events.emplace_back(BrainExitEvent{time - timeline_origin, brain_});
   }

@@ -134,6 +134,7 @@ void LedgerShard::add_brain(const BrainLocation& location) {
 
 std::vector<WanEmulator*> LedgerShard::list_wans() {
   std::vector<WanEmulator*> wans;
+  wans.reserve(lanes_.size());
   for (Lane& lane : lanes_) {
     wans.push_back(&lane.wan);
   }
