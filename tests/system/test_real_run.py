@@ -137,11 +137,37 @@ def test_keep_running_prints_commands_that_work(runs: Runs) -> None:
     runs.expect_exit("run")
 
 
-def test_several_machines_record_an_external_kill_and_merge(runs: Runs) -> None:
+def prepare_machines(runs: Runs, count: int) -> list[str]:
+    """Creates the secrets, and returns one loopback host for each machine."""
     generator = random.SystemRandom()
     network = f"127.{generator.randint(2, 254)}.{generator.randint(2, 254)}"
-    hosts = [f"{network}.{index}:{choose_base_port()}" for index in range(1, 5)]
     run_fleetbrain("init", runs.directory / "cluster", "--hosts", f"{network}.1", "--replicas", 1)
+    return [f"{network}.{index + 1}:{choose_base_port()}" for index in range(count)]
+
+
+def test_further_brains_serve_arms_across_machines_and_zone_faults(runs: Runs) -> None:
+    hosts = prepare_machines(runs, 2)
+    for index, host in enumerate(hosts):
+        runs.start_run(f"machine{index}", Path(__file__).with_name("zone_faults.toml"), "--host",
+                       host, "--brain-hosts", ",".join(hosts), "--robot-hosts", hosts[0],
+                       "--secrets", runs.directory / "cluster/secrets")
+    for name in runs.processes:
+        runs.expect_exit(name)
+    directories = [runs.directory / name for name in runs.processes]
+    subprocess.run([FLEETSIM, "check", *directories], check=True)
+    assert [event["brain"] for event in export_events("brain_start", *directories)] == [4, 5]
+    assert len(export_events("brain_exit", *directories)) == 2
+    replies = [event for event in export_events("reply", *directories) if event["brain"] > 3]
+    assert any(event["is_chunk"] for event in replies)
+    outage_start, outage_end = (
+        next(event["time_ns"] for event in export_events(name, *directories) if event["fault"] == 4)
+        for name in ("fault_start", "fault_end"))
+    assert not any(outage_start + 1e9 < event["time_ns"] < outage_end for event in replies)
+    assert "| End of a further brain's warm-up" in (directories[0] / "time_budget.md").read_text()
+
+
+def test_several_machines_record_an_external_kill_and_merge(runs: Runs) -> None:
+    hosts = prepare_machines(runs, 4)
     scenario_path = runs.write_scenario(
         6, '[[faults]]\nat_s = 0\nkind = "brain_kill"\ntarget = "rack:1"\nexternal = true')
 

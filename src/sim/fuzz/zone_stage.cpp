@@ -60,6 +60,7 @@ class ZoneGenerator : private ScenarioDraft {
                       .is_ephemeral = draw_bernoulli(0.7),
                       .start_delay = draw_choice<Duration>({0s, 500ms, 3s})};
     zone.rack_count = draw_integer(1, zone.brain_count);
+    zone.max_brain_count = zone.is_ephemeral ? draw_choice({0, 1, 4}) : 0;
     add_zone(zone);
   }
 

@@ -57,6 +57,30 @@ TEST(ZoneRunTest, PreemptedBrainsNeverReturn) {
   EXPECT_NEAR(metrics.mean_brain_count, 3 + 0.2 + 2 * 0.6, 0.01);
 }
 
+TEST(ZoneRunTest, AutoscalerEndsTheNewestBrainsAboveItsMaximum) {
+  Scenario scenario = make_zoned_scenario(
+      "{at_s = 0, kind = 'brain_preempt', target = 'zone:region', notice_s = 0},"
+      "{at_s = 0, kind = 'brain_join', zone = 'region', count = 8}",
+      "is_ephemeral = true\nmax_brains = 2\nstart_delay_s = 1");
+  scenario.duration = 40s;
+  MemoryHistory history;
+  ASSERT_TRUE(run_virtual(scenario, history, /*thread_count=*/1));
+  const Result<Report> report = check_history(scenario, history);
+  EXPECT_EQ(describe_failure(report), "");
+  EXPECT_LT(report->metrics.home_zone_fraction, 1);
+  std::vector<std::uint32_t> terminated_brains;
+  std::set<std::uint32_t> exited_brains;
+  ASSERT_TRUE(read_events(history, kRunShard, [&](const Event& event) {
+    if (const auto* termination = std::get_if<BrainTerminationEvent>(&event)) {
+      terminated_brains.push_back(termination->brain);
+    } else if (const auto* exit = std::get_if<BrainExitEvent>(&event)) {
+      exited_brains.insert(exit->brain);
+    }
+  }));
+  EXPECT_THAT(terminated_brains, testing::ElementsAre(13, 12, 11, 10, 9, 8));
+  EXPECT_THAT(exited_brains, testing::ElementsAre(3, 4, 5, 8, 9, 10, 11, 12, 13));
+}
+
 TEST(ZoneRunTest, LoadChangeScalesTheArrivals) {
   const auto count_tasks = [](const std::string& faults) {
     return static_cast<double>(measure_zoned_run(make_zoned_scenario(faults)).tasks_accepted);
