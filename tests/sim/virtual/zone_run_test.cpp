@@ -8,7 +8,11 @@
 namespace fleetbrain::sim {
 namespace {
 
-// At 10 Hz the 24 robots need more than the 3 brains at home, which carry them at `min_rate_hz`.
+// Moves all robots to the region until 2 s.
+const std::string kSlowHomeFault =
+    "{at_s = 0, kind = 'brain_slow', target = 'zone:edge', factor = 100, duration_s = 2},";
+
+// The 3 brains at home carry the 24 robots at less than 10 Hz.
 Scenario make_zoned_scenario(const std::string& faults, const std::string& region_keys = {}) {
   Result<Scenario> scenario = parse_scenario("faults = [" + faults + R"(]
 duration_s = 10
@@ -41,9 +45,10 @@ ReportMetrics measure_zoned_run(const Scenario& scenario) {
 }
 
 TEST(ZoneRunTest, SiteKeepsPickingWithoutItsWan) {
-  const ReportMetrics metrics = measure_zoned_run(
-      make_zoned_scenario("{at_s = 0, kind = 'wan_outage', zone = 'edge', duration_s = 10}"));
-  EXPECT_GT(metrics.home_zone_fraction, 0.98);
+  const ReportMetrics metrics = measure_zoned_run(make_zoned_scenario(
+      kSlowHomeFault + "{at_s = 2, kind = 'wan_outage', zone = 'edge', duration_s = 8}"));
+  EXPECT_GT(metrics.home_zone_fraction, 0.7);
+  EXPECT_LT(metrics.home_zone_fraction, 1);
   EXPECT_GT(metrics.failover_p50_ms, 0);
   EXPECT_GT(metrics.worst_site_pick_rate_fraction, 0.6);
   EXPECT_EQ(metrics.mean_brain_count, 6);
@@ -60,8 +65,9 @@ TEST(ZoneRunTest, PreemptedBrainsNeverReturn) {
 TEST(ZoneRunTest, AutoscalerEndsTheNewestBrainsAboveItsMaximum) {
   Scenario scenario = make_zoned_scenario(
       "{at_s = 0, kind = 'brain_preempt', target = 'zone:region', notice_s = 0},"
-      "{at_s = 0, kind = 'brain_join', zone = 'region', count = 8}",
-      "is_ephemeral = true\nmax_brains = 2\nstart_delay_s = 1");
+      "{at_s = 0, kind = 'brain_join', zone = 'region', count = 8},"
+      "{at_s = 3, kind = 'brain_slow', target = 'zone:edge', factor = 100, duration_s = 2}",
+      "is_ephemeral = true\nmax_brains = 1\nstart_delay_s = 1");
   scenario.duration = 40s;
   MemoryHistory history;
   ASSERT_TRUE(run_virtual(scenario, history, /*thread_count=*/1));
@@ -77,8 +83,8 @@ TEST(ZoneRunTest, AutoscalerEndsTheNewestBrainsAboveItsMaximum) {
       exited_brains.insert(exit->brain);
     }
   }));
-  EXPECT_THAT(terminated_brains, testing::ElementsAre(13, 12, 11, 10, 9, 8));
-  EXPECT_THAT(exited_brains, testing::ElementsAre(3, 4, 5, 8, 9, 10, 11, 12, 13));
+  EXPECT_THAT(terminated_brains, testing::ElementsAre(13, 12, 11, 10, 9, 8, 7));
+  EXPECT_THAT(exited_brains, testing::ElementsAre(3, 4, 5, 7, 8, 9, 10, 11, 12, 13));
 }
 
 TEST(ZoneRunTest, LoadChangeScalesTheArrivals) {
