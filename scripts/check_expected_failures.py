@@ -17,6 +17,8 @@ from pathlib import Path
 
 # No entry can allow a violation of another promise, an error, an abort or a lost task.
 LIVENESS_PROMISES = ("P4", "P5", "P8")
+# A cluster that never recovers needs an entry of its own, although it is reported under P4.
+PERMANENT_FAILURE = "no recovery after the faults"
 CASE_VERDICTS = ("FAIL", "ERROR")
 SAFETY_KEYS = re.compile(r"lost|duplicate|violation")
 ENTRY = re.compile(r"(\w+): (.+?): (P[458]|FAIL|ERROR|benchmark|\w+ [<>]= [\d.]+)")
@@ -100,7 +102,8 @@ class FailureChecker:
             self.used_entries.update(entries)
             if not entries:
                 unlisted_findings.add(finding)
-        if unlisted_findings <= set(LIVENESS_PROMISES if self._max_failure_rate else ()):
+        is_countable = self._max_failure_rate and PERMANENT_FAILURE not in reason
+        if unlisted_findings <= set(LIVENESS_PROMISES if is_countable else ()):
             self._counted_failure_count += bool(unlisted_findings)
             print(f"known: {line}", flush=True)
         else:
