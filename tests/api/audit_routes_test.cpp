@@ -75,17 +75,5 @@ TEST_F(AuditRoutesTest, AccessChangeThatLosesAgainstADisableAddsNoEntry) {
   EXPECT_EQ(get_entries().size(), 2);
 }
 
-TEST(AuditVersionTest, SiteOfVersion2StoresNoEntry) {
-  TestSite site(make_site_config(), kLedgerVersion2);
-  proto::LedgerRequest request;
-  request.mutable_audit_entry()->set_actor("admin");
-  request.mutable_set_robot_access()->set_robot_id(1);
-  EXPECT_EQ(site.call_ledger(request).status(), proto::LedgerResponse::STATUS_OK);
-  request.mutable_record_action();
-  EXPECT_EQ(site.call_ledger(request).status(), proto::LedgerResponse::STATUS_OK);
-  request.mutable_read_audit();
-  EXPECT_EQ(site.call_ledger(request).audit_page().entries_size(), 0);
-}
-
 }  // namespace
 }  // namespace fleetbrain

@@ -156,7 +156,7 @@ TEST_F(TaskRoutingTest, SaysThatTheOnlyRobotWithTheLabelsIsSuspended) {
   EXPECT_EQ(robot.take_task().task_id(), "");
 }
 
-TEST(LabelUpgradeTest, LabelsWaitForVersion3AndNeedNoNewBoot) {
+TEST(LabelUpgradeTest, RobotThatBootedInVersion2NeedsNoNewBootForItsLabels) {
   TestSite site(make_site_config(), kLedgerVersion2);
   ScriptedRobot robot(site, 1);
   robot.labels = "a,";
@@ -167,8 +167,7 @@ TEST(LabelUpgradeTest, LabelsWaitForVersion3AndNeedNoNewBoot) {
   proto::Task& task = *request.mutable_submit_extended_tasks()->add_tasks();
   task.set_id("t");
   task.set_labels("a,");
-  EXPECT_EQ(site.call_ledger(request).status(), proto::LedgerResponse::STATUS_OVERLOADED);
-  site.common_ledger_version = kLedgerVersion3;
+  site.common_ledger_version = kLedgerVersion4;
   site.advance_time(2s);
   EXPECT_EQ(site.call_ledger(request).status(), proto::LedgerResponse::STATUS_OK);
   EXPECT_EQ(robot.pick_task(), "t");

@@ -83,21 +83,16 @@ void CommandQueue::flush_requests(const TaskConfig& config) {
     command.set_time_ms(to_unix_milliseconds(host_.get_wall_time()));
     command.set_max_attempts(config.max_attempts);
     command.set_max_queued_tasks(config.max_queued_tasks);
-    if (ledger_version_ >= kLedgerVersion2) {
-      command.set_max_returns(config.max_returns);
-      command.set_permit_duration_ns(config.permit_duration.count());
-    }
-    if (ledger_version_ >= kLedgerVersion3) {
-      command.set_confirmed_pick_count(site_.pick_count());
-      command.set_confirmed_event_count(site_.event_count());
-      command.set_max_permit_duration_ns(config.get_max_permit_duration().count());
-    }
-    if (ledger_version_ >= kLedgerVersion4 && site_.ledger_id() == 0) {
+    command.set_max_returns(config.max_returns);
+    command.set_permit_duration_ns(config.permit_duration.count());
+    command.set_confirmed_pick_count(site_.pick_count());
+    command.set_confirmed_event_count(site_.event_count());
+    command.set_max_permit_duration_ns(config.get_max_permit_duration().count());
+    if (site_.ledger_id() == 0) {
       command.set_ledger_id(new_ledger_id_);
     }
     command.set_has_tombstones(site_.tombstone_count() > 0);
-    if (ledger_version_ >= kLedgerVersion4 && site_.has_hold() &&
-        purge_record_.ByteSizeLong() > 0) {
+    if (site_.has_hold() && purge_record_.ByteSizeLong() > 0) {
       *command.mutable_purge_record() = purge_record_;
     }
     std::string bytes = command.SerializeAsString() + std::exchange(batch.operations, {});

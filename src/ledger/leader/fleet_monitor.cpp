@@ -200,12 +200,10 @@ proto::SiteStatus FleetMonitor::get_site_status(BrainTime now, std::size_t sampl
   status.add_task_counts(record.failed_count());
   status.add_task_counts(record.cancelled_count());
   status.set_alarm_count(record.alarm_count());
-  if (record.format_version() >= kLedgerVersion3) {
-    status.set_last_backup_time_ms(record.last_backup_time_ms());
-    if (sample_count > 0) {
-      context_.state.get_history().count_hourly_picks(
-          to_unix_milliseconds(context_.host.get_wall_time()), status);
-    }
+  status.set_last_backup_time_ms(record.last_backup_time_ms());
+  if (sample_count > 0) {
+    context_.state.get_history().count_hourly_picks(
+        to_unix_milliseconds(context_.host.get_wall_time()), status);
   }
   status.set_retrying_task_count(context_.state.get_tasks().get_retry_queue().size());
   status.set_quarantined_robot_count(quarantined_robot_count_);
@@ -339,8 +337,7 @@ void FleetMonitor::set_mode(RobotId robot_id, RobotView& view, proto::RobotMode 
 bool FleetMonitor::record_presence(RobotId robot_id, RobotView& view) {
   const std::int64_t offline_since_ms =
       view.mode == ROBOT_MODE_OFFLINE ? view.sync_wall_time_ms : 0;
-  if (offline_since_ms == view.recorded_offline_since_ms ||
-      context_.commands.get_ledger_version() < kLedgerVersion3 || context_.commands.is_full()) {
+  if (offline_since_ms == view.recorded_offline_since_ms || context_.commands.is_full()) {
     return false;
   }
   view.recorded_offline_since_ms = offline_since_ms;

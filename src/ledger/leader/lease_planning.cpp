@@ -42,10 +42,9 @@ struct AddressChoice {
 std::uint32_t compute_grant_fingerprint(const LeaderContext& context, BrainId brain_id,
                                         const AddressChoice& choice) {
   const BrainConfig* brain = find_addressable_brain(context, brain_id);
-  return brain != nullptr && context.commands.get_ledger_version() >= kLedgerVersion4
-             ? context.grant_authority.compute_fingerprint(
-                   choose_grant_endpoint(*brain, choice.reference, choice.skipped_count))
-             : 0;
+  return brain != nullptr ? context.grant_authority.compute_fingerprint(choose_grant_endpoint(
+                                *brain, choice.reference, choice.skipped_count))
+                          : 0;
 }
 
 std::optional<Endpoint> find_granted_endpoint(const LeaderContext& context,
@@ -56,7 +55,7 @@ std::optional<Endpoint> find_granted_endpoint(const LeaderContext& context,
 }
 
 bool has_stale_grant(const LeaderContext& context, const proto::Lease& lease) {
-  return lease.epoch() != 0 && context.commands.get_ledger_version() >= kLedgerVersion4 &&
+  return lease.epoch() != 0 &&
          find_addressable_brain(context, BrainId{lease.brain_id()}) != nullptr &&
          !find_granted_endpoint(context, lease);
 }

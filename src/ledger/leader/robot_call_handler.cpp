@@ -148,9 +148,7 @@ void RobotCallHandler::handle_boot(BrainTime now, const proto::RobotCall& call,
   proto::BootOperation& boot = *operation.mutable_boot_robot();
   boot.set_robot_id(robot_id.value);
   boot.set_key_generation(call.key_generation());
-  if (context_.commands.get_ledger_version() >= kLedgerVersion3) {
-    boot.set_secret_number(call.secret_number());
-  }
+  boot.set_secret_number(call.secret_number());
   *boot.mutable_request() = call.boot_request();
   *boot.mutable_lease_change() = plan_boot_leases(now, context_, robot_id);
   context_.commands.submit_operation(operation,
@@ -179,7 +177,7 @@ void RobotCallHandler::handle_sync(BrainTime now, const proto::RobotCall& call,
     advice.has_waiting_task = can_wake_up(sync) && dispatcher_.plan_wake_up(now, robot_id);
   }
   const bool skips_boot =
-      !is_current_boot && context_.commands.get_ledger_version() >= kLedgerVersion2 &&
+      !is_current_boot &&
       is_from_later_history(context_.state.get_robots().get_robot(robot_id),
                             BootCount{plan.boot_count()}, context_.state.get_generation(),
                             to_unix_milliseconds(context_.host.get_wall_time()));
@@ -341,10 +339,8 @@ LedgerResponse RobotCallHandler::make_boot_response(const proto::RobotCall& call
   reply.set_nonce(call.boot_request().nonce());
   reply.set_accepted(robot.boot_nonce() == call.boot_request().nonce());
   reply.set_boot_count(robot.boot_count());
-  if (context_.commands.get_ledger_version() >= kLedgerVersion3) {
-    reply.set_last_permit_number(
-        std::max(robot.last_permit_number(), robot.report().last_permit_number()));
-  }
+  reply.set_last_permit_number(
+      std::max(robot.last_permit_number(), robot.report().last_permit_number()));
   reply.set_leader_term(context_.term);
   add_ledger_id(context_.state, robot, reply);
   if (reply.accepted()) {
@@ -387,10 +383,8 @@ LedgerResponse RobotCallHandler::make_sync_response(const proto::RobotCall& call
     // A started attempt is never offered again: a robot that has dropped it could run it twice.
     *reply.mutable_assignment()->mutable_key() = get_attempt_key(*task);
     reply.mutable_assignment()->set_payload(task->payload());
-    if (context_.state.get_ledger_version() >= kLedgerVersion3) {
-      reply.set_permit_number(
-          get_next_permit_number(context_.state.get_robots().get_robot(robot_id)));
-    }
+    reply.set_permit_number(
+        get_next_permit_number(context_.state.get_robots().get_robot(robot_id)));
   }
   return response;
 }

@@ -130,9 +130,6 @@ bool plan_report(const LeaderContext& context, const proto::SyncRequest& sync,
   const bool has_reported =
       !sync.has_more_outcomes() &&
       (!sync.has_saved_generation() || sync.saved_generation() == site.generation());
-  if (context.commands.get_ledger_version() < kLedgerVersion3) {
-    return has_reported;
-  }
   if (robot.labels().empty() && !sync.labels().empty()) {
     operation.set_labels(sync.labels());
   }
@@ -141,13 +138,11 @@ bool plan_report(const LeaderContext& context, const proto::SyncRequest& sync,
   if (has_reported && (robot.report().generation() != site.generation() ||
                        (is_complete && robot.report().has_defect()))) {
     operation.mutable_report()->set_generation(site.generation());
-    if (context.commands.get_ledger_version() >= kLedgerVersion4 &&
-        (is_complete || is_contradictory)) {
+    if (is_complete || is_contradictory) {
       operation.mutable_report()->set_first_boot_count(
           is_complete ? sync.coverage().first_boot_count() : robot.report().first_boot_count());
     }
     if (const std::uint64_t number = sync.coverage().last_permit_number();
-        context.commands.get_ledger_version() >= kLedgerVersion4 &&
         number < get_next_permit_number(robot)) {
       operation.mutable_report()->set_last_permit_number(number);
     }

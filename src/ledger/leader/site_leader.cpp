@@ -131,7 +131,7 @@ void SiteLeader::handle_load_report(BrainTime now, const proto::LoadReport& repo
 
 void SiteLeader::handle_client_request(BrainTime now, const LedgerRequest& request,
                                        LedgerCallback callback) {
-  if (records_write_id(request)) {
+  if (!request.write_id().empty()) {
     callback = [reply = std::move(callback)](BrainTime time, LedgerResponse response) {
       response.set_records_write_id(response.status() == LedgerResponse::STATUS_UNAVAILABLE);
       reply(time, std::move(response));
@@ -143,10 +143,11 @@ void SiteLeader::handle_client_request(BrainTime now, const LedgerRequest& reque
     case LedgerRequest::kCancelTask:
       return cancel_task(now, request, std::move(callback));
     case LedgerRequest::kSubmitExtendedTasks:
+      return submit_tasks(request.submit_extended_tasks(), std::move(callback));
     case LedgerRequest::kCancelGroup:
     case LedgerRequest::kSetTaskPriority:
     case LedgerRequest::kRetryTask:
-      return handle_version_3_request(now, request, std::move(callback));
+      return change_tasks(now, request, std::move(callback));
     case LedgerRequest::kResumeSite:
       return resume_site(now, request, std::move(callback));
     case LedgerRequest::kResolveTask:
@@ -200,22 +201,8 @@ void SiteLeader::submit_tasks(const proto::SubmitRequest& request, LedgerCallbac
   context_.commands.submit_operation(submit_operation_, std::move(callback));
 }
 
-void SiteLeader::handle_version_3_request(BrainTime now, const LedgerRequest& call,
-                                          LedgerCallback callback) {
-  if (const std::uint32_t version = context_.commands.get_ledger_version();
-      version < kLedgerVersion3) {
-    return callback(
-        now, make_error_response(
-                 LedgerResponse::STATUS_OVERLOADED,
-                 fmt::format(
-                     "labels, groups, due times, priority changes and retries need "
-                     "ledger_version=3, and the site has {} until every replica runs release 0.3.0",
-                     version)));
-  }
+void SiteLeader::change_tasks(BrainTime now, const LedgerRequest& call, LedgerCallback callback) {
   proto::Operation operation = make_operation(call);
-  if (call.has_submit_extended_tasks()) {
-    return submit_tasks(call.submit_extended_tasks(), std::move(callback));
-  }
   if (call.has_retry_task()) {
     *operation.mutable_retry_task() = call.retry_task();
   } else if (call.has_set_task_priority()) {
@@ -250,9 +237,6 @@ void SiteLeader::cancel_task(BrainTime now, const LedgerRequest& call, LedgerCal
 
 void SiteLeader::resume_site(BrainTime now, const LedgerRequest& call, LedgerCallback callback) {
   const proto::ResumeRequest& request = call.resume_site();
-  if (context_.commands.get_ledger_version() < kLedgerVersion3) {
-    return context_.commands.confirm_read(std::move(callback));  // The site cannot have a hold.
-  }
   // Without accepted robots, the state machine refuses while any robot lacks a report.
   if (const Duration remainder =
           timers_.get_erased_permit_remainder(now, request.enrolled_robot_ids());
@@ -342,9 +326,6 @@ void SiteLeader::release_robot(BrainTime now, RobotId robot_id, const LedgerCall
 }
 
 void SiteLeader::record_action(const LedgerRequest& call, LedgerCallback callback) {
-  if (context_.commands.get_ledger_version() < kLedgerVersion3) {
-    return context_.commands.confirm_read(std::move(callback));  // The site has no audit log yet.
-  }
   proto::Operation operation = make_operation(call);
   *operation.mutable_record_action() = call.record_action();
   context_.commands.submit_operation(operation, std::move(callback));
@@ -383,17 +364,11 @@ void SiteLeader::handle_retention_request(BrainTime now, const LedgerRequest& ca
 
 proto::Operation SiteLeader::make_operation(const LedgerRequest& call) const {
   proto::Operation operation;
-  if (call.has_audit_entry() && context_.commands.get_ledger_version() >= kLedgerVersion3) {
+  if (call.has_audit_entry()) {
     *operation.mutable_audit_entry() = call.audit_entry();
   }
-  if (records_write_id(call)) {
-    operation.set_write_id(call.write_id());
-  }
+  operation.set_write_id(call.write_id());
   return operation;
-}
-
-bool SiteLeader::records_write_id(const LedgerRequest& call) const {
-  return !call.write_id().empty() && context_.commands.get_ledger_version() >= kLedgerVersion4;
 }
 
 void SiteLeader::handle_read(const LedgerRequest& request, LedgerCallback callback) {

@@ -30,8 +30,7 @@ class SiteLeader {
                              LedgerCallback callback);
   void submit_tasks(const proto::SubmitRequest& request, LedgerCallback callback);
   void cancel_task(BrainTime now, const proto::LedgerRequest& call, LedgerCallback callback);
-  void handle_version_3_request(BrainTime now, const proto::LedgerRequest& call,
-                                LedgerCallback callback);
+  void change_tasks(BrainTime now, const proto::LedgerRequest& call, LedgerCallback callback);
   void resume_site(BrainTime now, const proto::LedgerRequest& call, LedgerCallback callback);
   void resolve_task(BrainTime now, const proto::LedgerRequest& call, LedgerCallback callback);
   void set_robot_access(const proto::LedgerRequest& call, LedgerCallback callback);
@@ -41,7 +40,6 @@ class SiteLeader {
                                 LedgerCallback callback);
   // Returns an operation without a body, which has the audit entry of `call`.
   [[nodiscard]] proto::Operation make_operation(const proto::LedgerRequest& call) const;
-  [[nodiscard]] bool records_write_id(const proto::LedgerRequest& call) const;
   void handle_read(const proto::LedgerRequest& request, LedgerCallback callback);
   [[nodiscard]] proto::LedgerResponse read_state(BrainTime now,
                                                  const proto::LedgerRequest& request) const;
