@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "ledger/state/site_state.h"
+
 namespace fleetbrain {
 namespace {
 
