@@ -78,6 +78,12 @@ class Policy {
   // batch that follows it. Called from any thread, and must not block.
   virtual void predict_batch(std::span<const SharedTensors> /*tensors*/, bool /*is_final*/) {}
 
+  // Performs that transfer on the calling thread, which can be any.
+  virtual void transfer_predicted_inputs() {}
+  // Optional: starts the next compute_chunks, which must follow with the same `inputs`, so that the
+  // caller can do other work meanwhile.
+  virtual void submit_batch(std::span<const PolicyInput> /*inputs*/) {}
+
   // Describes the empty chunks of the newest successful compute_chunks. Valid until the next call.
   [[nodiscard]] virtual std::span<const InputFault> get_input_faults() const { return {}; }
 

@@ -177,10 +177,10 @@ void BrainCore::handle_batch_completion(BrainTime now, std::size_t worker_index,
 }
 
 void BrainCore::handle_decoding_completion(BrainTime now, std::size_t decoder_index,
-                                           Result<SharedTensors> tensors) {
+                                           Result<SharedTensors> tensors, Duration wakeup_delay) {
   implementation_->detect_pause(now);
   implementation_->scheduler.get_decoding().handle_completion(now, decoder_index,
-                                                              std::move(tensors));
+                                                              std::move(tensors), wakeup_delay);
 }
 
 void BrainCore::recycle_inputs(std::vector<PolicyInput> inputs) {

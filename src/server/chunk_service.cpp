@@ -199,7 +199,7 @@ void ChunkService::set_dscp(int dscp) {
 }
 
 void ChunkService::handle_bulk_output(const BulkOutput& output) {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   if (is_stopping_) {
     return;
   }
@@ -213,17 +213,32 @@ void ChunkService::handle_bulk_output(const BulkOutput& output) {
   }
   core_.handle_bulk_output(now, output.shard_index, output.receiver);
   finish_events(now);
+  unlock_core(lock);
 }
 
 void ChunkService::handle_decoding_completion(std::size_t decoder_index,
-                                              Result<SharedTensors> tensors) {
-  const std::lock_guard lock(mutex_);
+                                              Result<SharedTensors> tensors,
+                                              Duration wakeup_delay) {
+  std::unique_lock lock(mutex_);
   if (is_stopping_) {
     return;
   }
   const BrainTime now = read_brain_clock();
-  core_.handle_decoding_completion(now, decoder_index, std::move(tensors));
+  core_.handle_decoding_completion(now, decoder_index, std::move(tensors), wakeup_delay);
   finish_events(now);
+  unlock_core(lock);
+  // The pixels are still in this core's cache.
+  for (Worker& worker : workers_) {
+    worker.policy->transfer_predicted_inputs();
+  }
+}
+
+void ChunkService::unlock_core(std::unique_lock<std::mutex>& lock) {
+  auto jobs = std::exchange(decoding_jobs_, {});
+  lock.unlock();
+  for (auto& [decoder_index, job] : jobs) {
+    decoding_pool_.start_job(decoder_index, std::move(job));
+  }
 }
 
 void ChunkService::log_pending_events(std::unique_lock<std::mutex>& lock) {
@@ -232,7 +247,7 @@ void ChunkService::log_pending_events(std::unique_lock<std::mutex>& lock) {
   }
   const auto quarantines = std::exchange(quarantines_, {});
   const auto image_refusals = std::exchange(image_refusals_, {});
-  lock.unlock();
+  unlock_core(lock);
   std::ranges::for_each(quarantines, log_quarantine);
   for (const auto& [robot_key, message] : image_refusals) {
     log_refusal(robot_key, message);
@@ -245,7 +260,7 @@ void ChunkService::run_chunk_thread() {
   while (true) {
     std::array<epoll_event, 4> events{};
     epoll_wait(epoll_descriptor_.get(), events.data(), events.size(), -1);
-    const std::lock_guard lock(mutex_);
+    std::unique_lock lock(mutex_);
     if (is_stopping_) {
       return;
     }
@@ -253,6 +268,7 @@ void ChunkService::run_chunk_thread() {
     // A timeout needs the newest input, and so does an idle worker.
     receive_input(!is_deferring_ || start_time >= timer_.get_deadline());
     finish_events(start_time);
+    unlock_core(lock);
   }
 }
 
@@ -272,7 +288,7 @@ void ChunkService::run_worker(std::size_t worker_index) {
     if (is_stopping_) {
       return;
     }
-    lock.unlock();
+    unlock_core(lock);
     log_event(LogLevel::kError, "policy_failed",
               {{"worker_index", static_cast<std::int64_t>(worker_index)},
                {"error", result.error().message}});
@@ -287,6 +303,10 @@ void ChunkService::run_worker(std::size_t worker_index) {
 Result<> ChunkService::wait_for_batch(std::size_t worker_index,
                                       std::unique_lock<std::mutex>& lock) {
   Worker& worker = workers_[worker_index];
+  if (!decoding_jobs_.empty() && !worker.batch) {
+    unlock_core(lock);
+    lock.lock();
+  }
   while (!worker.wakeup.wait_for(lock, kHealthCheckInterval,
                                  [&] { return worker.batch || is_stopping_; })) {
     lock.unlock();
@@ -319,11 +339,11 @@ Result<> ChunkService::compute_batches(std::size_t worker_index, Duration warm_u
       return {};
     }
     std::vector<PolicyInput> inputs = *std::exchange(worker.batch, std::nullopt);
-    lock.unlock();
+    unlock_core(lock);
     const std::span<const InputFault> faults = compute_chunks(*worker.policy, inputs, chunks);
     const BrainTime finish_time = read_brain_clock();
     lock.lock();
-    const BrainTime start_time = read_brain_clock();
+    BrainTime start_time = read_brain_clock();
     core_.recycle_inputs(std::move(inputs));
     if (pacer_.should_read_after_batch(finish_time)) {
       receive_input(/*includes_deferrable=*/true);
@@ -334,6 +354,14 @@ Result<> ChunkService::compute_batches(std::size_t worker_index, Duration warm_u
       core_.handle_worker_failure(now, worker_index);
     }
     core_.handle_batch_completion(now, worker_index, chunks, now - finish_time, faults);
+    // The accelerator does not wait while the replies are sent. Only this thread resets the batch.
+    if (worker.batch && !worker.batch->empty() && worker.batch->front().decoded_tensors) {
+      const BrainTime unlock_time = read_brain_clock();
+      unlock_core(lock);
+      worker.policy->submit_batch(*worker.batch);
+      lock.lock();
+      start_time += read_brain_clock() - unlock_time;
+    }
     finish_events(start_time);
     log_pending_events(lock);
     RETURN_IF_ERROR(chunks);

@@ -76,7 +76,7 @@ class ChunkService final : private BrainEnvironment {
     return ObservationDecoder::count_decoded_bytes(tensors);
   }
   void start_decoding(std::size_t decoder_index, DecodingJob&& job) override {
-    decoding_pool_.start_job(decoder_index, std::move(job));
+    decoding_jobs_.emplace_back(decoder_index, std::move(job));
   }
   void predict_batch(std::size_t worker_index, std::span<const SharedTensors> tensors) override {
     workers_.at(worker_index).policy->predict_batch(tensors, /*is_final=*/false);
@@ -95,8 +95,11 @@ class ChunkService final : private BrainEnvironment {
   Result<> wait_for_batch(std::size_t worker_index, std::unique_lock<std::mutex>& lock);
   void wake_chunk_thread();
   void handle_bulk_output(const BulkOutput& output);
-  void handle_decoding_completion(std::size_t decoder_index, Result<SharedTensors> tensors);
+  void handle_decoding_completion(std::size_t decoder_index, Result<SharedTensors> tensors,
+                                  Duration wakeup_delay);
   void set_dscp(int dscp);
+  // Releases `lock`, and then wakes the decoders that have new jobs.
+  void unlock_core(std::unique_lock<std::mutex>& lock);
   // Releases `lock` while it logs, because logging can block.
   void log_pending_events(std::unique_lock<std::mutex>& lock);
 
@@ -122,8 +125,9 @@ class ChunkService final : private BrainEnvironment {
   TimerDescriptor timer_;
   LedgerRequests requests_;  // Submitted together, so that the ledger thread wakes once.
   BrainTime next_submission_time_;
-  std::vector<QuarantineEvent> quarantines_;                      // Not logged yet.
-  std::vector<std::pair<RobotKey, std::string>> image_refusals_;  // The same.
+  std::vector<QuarantineEvent> quarantines_;                        // Not logged yet.
+  std::vector<std::pair<RobotKey, std::string>> image_refusals_;    // The same.
+  std::vector<std::pair<std::size_t, DecodingJob>> decoding_jobs_;  // Until unlock_core.
   BrainCore core_;
 
   std::mutex response_mutex_;

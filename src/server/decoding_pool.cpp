@@ -46,21 +46,28 @@ void DecodingPool::start_job(std::size_t decoder_index, DecodingJob job) {
   {
     const std::lock_guard lock(decoder.mutex);
     decoder.job = std::move(job);
+    decoder.start_time = read_brain_clock();
   }
   decoder.wakeup.notify_one();
 }
 
 void DecodingPool::run_decoder(const std::stop_token& stop_token, std::size_t decoder_index) {
   pthread_setname_np(pthread_self(), "decoder");
+  // It then preempts no thread when it wakes, such as one that holds the core's mutex.
+  const sched_param parameters{};
+  pthread_setschedparam(pthread_self(), SCHED_BATCH, &parameters);
   Decoder& decoder = decoders_[decoder_index];
   while (true) {
     std::unique_lock lock(decoder.mutex);
+    const bool is_idle = !decoder.job;
     if (!decoder.wakeup.wait(lock, stop_token, [&] { return decoder.job.has_value(); })) {
       return;
     }
     DecodingJob job = *std::exchange(decoder.job, std::nullopt);
+    const Duration wakeup_delay = is_idle ? read_brain_clock() - decoder.start_time : 0ns;
     lock.unlock();
-    handle_completion_(decoder_index, observation_decoder_.decode_tensors(std::move(job.tensors)));
+    handle_completion_(decoder_index, observation_decoder_.decode_tensors(std::move(job.tensors)),
+                       wakeup_delay);
   }
 }
 

@@ -19,8 +19,8 @@ DecodingLimits compute_decoding_limits(std::size_t memory_limit_bytes, std::size
 class DecodingPool {
  public:
   // Called on the decoder's thread, which is then idle.
-  using CompletionHandler =
-      std::function<void(std::size_t decoder_index, Result<SharedTensors> tensors)>;
+  using CompletionHandler = std::function<void(
+      std::size_t decoder_index, Result<SharedTensors> tensors, Duration wakeup_delay)>;
 
   // The destructor waits for the running jobs.
   DecodingPool(const DecodingLimits& limits, std::size_t worker_count,
@@ -34,6 +34,7 @@ class DecodingPool {
     std::mutex mutex;
     std::condition_variable_any wakeup;
     std::optional<DecodingJob> job;
+    BrainTime start_time;
     std::jthread thread;
   };
 

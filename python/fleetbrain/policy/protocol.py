@@ -146,7 +146,8 @@ def convert_waypoints(name: str, values: ArrayLike, joint_count: int) -> NDArray
     if array.shape[1:] != (joint_count,) or not 1 <= len(array) <= MAX_WAYPOINT_COUNT:
         raise ValueError(f"Chunk.{name} has shape {array.shape}, "
                          f"expected (1 to {MAX_WAYPOINT_COUNT}, {joint_count})")
-    if not np.isfinite(array).all():
+    # Counting is several times faster than ndarray.all for a small array.
+    if np.count_nonzero(np.isfinite(array)) < array.size:
         raise ValueError(f"Chunk.{name} has a value that is not finite")
     return array
 

@@ -130,11 +130,11 @@ void DecodingStage::start_jobs(BrainTime now) {
 }
 
 void DecodingStage::handle_completion(BrainTime now, std::size_t decoder_index,
-                                      Result<SharedTensors> tensors) {
+                                      Result<SharedTensors> tensors, Duration wakeup_delay) {
   Job job = std::exchange(jobs_.at(decoder_index), std::nullopt).value();
   RequestContext& context = job.request.context;
   job_bytes_ -= job.request.decoded_bytes;
-  const Duration duration = std::max(now - job.start_time, 0ns);
+  const Duration duration = std::max(now - job.start_time - wakeup_delay, 0ns);
   record_request(now, duration, job.request.decoded_bytes);
   state_.detect_overdue_batches(now);
   if (RobotEntry* robot = state_.robots.find_robot(context.robot_key)) {

@@ -24,7 +24,8 @@ class DecodingStage {
   void submit_request(BrainTime now, QueuedRequest& request, RobotEntry& robot);
   // Discards the robot's requests, which a newer one has overtaken.
   void cancel_requests(RobotKey robot_key);
-  void handle_completion(BrainTime now, std::size_t decoder_index, Result<SharedTensors> tensors);
+  void handle_completion(BrainTime now, std::size_t decoder_index, Result<SharedTensors> tensors,
+                         Duration wakeup_delay);
   // Call it after requests have left the RequestQueue, or a batch has started or ended.
   void handle_queue_change(BrainTime now);
   void refuse_expired_requests(BrainTime now);

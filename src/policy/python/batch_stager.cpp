@@ -1,12 +1,9 @@
 #include "policy/python/batch_stager.h"
 
-#include <pthread.h>
-
 #include <algorithm>
 #include <bit>
 
 #include "support/common/check.h"
-#include "support/common/thread_start.h"
 
 namespace fleetbrain {
 namespace {
@@ -33,59 +30,38 @@ bool has_layout(const std::vector<Tensor>& tensors, const std::vector<StackedTen
 
 }  // namespace
 
-Result<> BatchStager::reset_buffers() {
+void BatchStager::reset_buffers() {
   const std::scoped_lock lock(buffer_mutex_, prediction_mutex_);
   buffers_ = {};
-  free_buffers_.reset();
+  free_buffers_ = BufferSet();
   slots_.clear();
   final_batch_.clear();
-  if (!thread_.joinable()) {
-    auto thread = create_thread<std::jthread>(
-        [this](const std::stop_token& stop_token) { run_thread(stop_token); });
-    RETURN_IF_ERROR(thread);
-    thread_ = *std::move(thread);
-  }
-  return {};
-}
-
-void BatchStager::set_retained_buffers(BufferSet buffers) {
-  const std::lock_guard lock(buffer_mutex_);
-  const bool was_blocked = std::exchange(free_buffers_, ~buffers).none();
-  if (was_blocked) {
-    wake_thread();
-  }
 }
 
 void BatchStager::predict_batch(std::span<const SharedTensors> tensors, bool is_final) {
-  {
-    const std::lock_guard lock(prediction_mutex_);
-    (is_final ? final_batch_ : predicted_batch_).assign(tensors.begin(), tensors.end());
-  }
-  wake_thread();
+  const std::lock_guard lock(prediction_mutex_);
+  (is_final ? final_batch_ : predicted_batch_).assign(tensors.begin(), tensors.end());
+  has_new_prediction_ = true;
 }
 
-void BatchStager::wake_thread() {
-  {
-    const std::lock_guard lock(prediction_mutex_);
-    has_work_ = true;
+void BatchStager::copy_predicted_inputs() {
+  std::unique_lock prediction_lock(prediction_mutex_);
+  if (std::exchange(is_copying_, true)) {
+    return;
   }
-  wakeup_.notify_one();
-}
-
-void BatchStager::run_thread(const std::stop_token& stop_token) {
-  pthread_setname_np(pthread_self(), "stager");
-  while (!stop_token.stop_requested()) {
-    std::unique_lock buffer_lock(buffer_mutex_);
-    std::unique_lock prediction_lock(prediction_mutex_);
-    const std::vector<SharedTensors> batch = final_batch_.empty() ? predicted_batch_ : final_batch_;
-    has_work_ = false;
+  while (has_new_prediction_) {
     prediction_lock.unlock();
-    if (advance_batch(batch) != Progress::kCopied) {
-      buffer_lock.unlock();
-      prediction_lock.lock();
-      wakeup_.wait(prediction_lock, stop_token, [this] { return has_work_; });
-    }
+    // The prediction must be read after it, because stage_batch may run until then.
+    const std::lock_guard buffer_lock(buffer_mutex_);
+    prediction_lock.lock();
+    const std::vector<SharedTensors> batch = final_batch_.empty() ? predicted_batch_ : final_batch_;
+    has_new_prediction_ = false;
+    prediction_lock.unlock();
+    const Progress progress = advance_batch(batch);
+    prediction_lock.lock();
+    has_new_prediction_ |= progress == Progress::kCopied;
   }
+  is_copying_ = false;
 }
 
 bool BatchStager::open_buffer(const std::vector<Tensor>& tensors) {
@@ -101,7 +77,8 @@ bool BatchStager::open_buffer(const std::vector<Tensor>& tensors) {
       input_bytes += tensor.data.size();
     }
   }
-  if (input_bytes == 0 || input_bytes > max_buffer_bytes_ || free_buffers_.none()) {
+  const BufferSet free_buffers = free_buffers_;
+  if (input_bytes == 0 || input_bytes > max_buffer_bytes_ || free_buffers.none()) {
     return false;
   }
   const std::size_t slot_count = std::min(max_batch_size_, max_buffer_bytes_ / input_bytes);
@@ -110,7 +87,7 @@ bool BatchStager::open_buffer(const std::vector<Tensor>& tensors) {
     stack.offset = (byte_count + kStackAlignment - 1) / kStackAlignment * kStackAlignment;
     byte_count = stack.offset + slot_count * stack.slot_bytes;
   }
-  open_index_ = std::countr_zero(free_buffers_.to_ulong());
+  open_index_ = std::countr_zero(free_buffers.to_ulong());
   if (std::unique_ptr<SharedBuffer>& buffer = buffers_.at(open_index_);
       !buffer || buffer->get_bytes().size() < byte_count) {
     auto new_buffer = SharedBuffer::create_buffer(byte_count);
@@ -173,9 +150,8 @@ std::optional<StagedBatch> BatchStager::stage_batch(std::span<const PolicyInput>
   {
     const std::lock_guard prediction_lock(prediction_mutex_);
     final_batch_.clear();
-    has_work_ = true;
+    has_new_prediction_ = true;
   }
-  wakeup_.notify_one();
   if (progress != Progress::kComplete) {
     return std::nullopt;
   }
@@ -185,7 +161,7 @@ std::optional<StagedBatch> BatchStager::stage_batch(std::span<const PolicyInput>
   for (std::size_t index = 0; index < batch.size(); ++index) {
     staged.input_indices.push_back(std::ranges::find(batch, slots_[index]) - batch.begin());
   }
-  free_buffers_.reset(open_index_);
+  free_buffers_ = free_buffers_.load().reset(open_index_);
   slots_.clear();
   return staged;
 }

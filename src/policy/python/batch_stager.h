@@ -1,11 +1,10 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <bitset>
-#include <condition_variable>
 #include <mutex>
 #include <optional>
-#include <thread>
 
 #include "fleetbrain/policy.h"
 #include "policy/python/shared_buffer.h"
@@ -32,19 +31,21 @@ struct StagedBatch {
 };
 
 // Copies the arrays of one worker process's batches into memory that it shares with that process
-// alone. A thread of its own fills the next buffer while the process computes on another.
+// alone. The next buffer is filled while the process computes on another. Thread-safe.
 class BatchStager {
  public:
   BatchStager(std::size_t max_batch_size, std::size_t max_buffer_bytes)
       : max_batch_size_(max_batch_size), max_buffer_bytes_(max_buffer_bytes) {}
 
   // Discards the buffers, which an earlier process may still have mapped. None is free until
-  // set_retained_buffers. The first call starts the thread.
-  Result<> reset_buffers();
+  // set_retained_buffers.
+  void reset_buffers();
   // The process still refers to these buffers, and has finished with the others.
-  void set_retained_buffers(BufferSet buffers);
-  // See Policy::predict_batch. Any thread.
+  void set_retained_buffers(BufferSet buffers) { free_buffers_ = ~buffers; }
+  // See Policy::predict_batch.
   void predict_batch(std::span<const SharedTensors> tensors, bool is_final);
+  // Copies the predicted inputs, or leaves them to a thread that is already copying.
+  void copy_predicted_inputs();
   // Copies what has not been copied yet. Returns std::nullopt if an input has no decoded_tensors,
   // their layouts differ or exceed a buffer, or no buffer is available.
   std::optional<StagedBatch> stage_batch(std::span<const PolicyInput> inputs);
@@ -54,8 +55,6 @@ class BatchStager {
  private:
   enum class Progress : std::uint8_t { kCopied, kComplete, kImpossible };
 
-  void run_thread(const std::stop_token& stop_token);
-  void wake_thread();
   // These require `buffer_mutex_`. The first copies at most one input.
   Progress advance_batch(std::span<const SharedTensors> batch);
   bool open_buffer(const std::vector<Tensor>& tensors);
@@ -65,19 +64,17 @@ class BatchStager {
 
   std::mutex buffer_mutex_;
   std::array<std::unique_ptr<SharedBuffer>, kSharedBufferCount> buffers_;
-  BufferSet free_buffers_;
+  std::atomic<BufferSet> free_buffers_;
   std::size_t open_index_ = 0;  // Of the buffer that `slots_` describes, unless that is empty.
   std::vector<StackedTensor> layout_;
   std::vector<SharedTensors> slots_;
   std::uint64_t copy_count_ = 0;
 
   std::mutex prediction_mutex_;  // Never held during a copy. Locked after `buffer_mutex_`.
-  std::condition_variable_any wakeup_;
-  bool has_work_ = false;
+  bool is_copying_ = false;
+  bool has_new_prediction_ = false;
   std::vector<SharedTensors> final_batch_;
   std::vector<SharedTensors> predicted_batch_;
-
-  std::jthread thread_;
 };
 
 }  // namespace fleetbrain

@@ -274,6 +274,7 @@ Result<> IsolatedFileSystem::enter_view() const {
   }
   if (method_ == Method::kLandlock) {
     std::vector<fs::path> paths;
+    paths.reserve(shared_entries_.size());
     for (const auto& [path, id] : shared_entries_) {
       paths.push_back(path);
     }

@@ -35,7 +35,8 @@ Result<> PythonPolicy::warm_up() {
     return Error{"cannot open an eventfd"};
   }
   process_.reset();
-  RETURN_IF_ERROR(stager_.reset_buffers());
+  stager_.reset_buffers();
+  submission_.reset();
   auto process = std::make_unique<WorkerProcess>(cancel_event_.get());
   RETURN_IF_ERROR(process->start_process(command_, handle_output_));
   process_ = std::move(process);
@@ -62,12 +63,20 @@ Result<> PythonPolicy::warm_up() {
   return {};
 }
 
+void PythonPolicy::submit_batch(std::span<const PolicyInput> inputs) {
+  if (process_ != nullptr && !submission_) {
+    submission_ = send_batch(inputs, settings_.batch_timeout, stager_.stage_batch(inputs));
+  }
+}
+
 Result<> PythonPolicy::compute_chunks(std::span<const PolicyInput> inputs,
                                       std::span<Trajectory> chunks) {
   if (process_ == nullptr) {
     return Error{"the policy process is not running"};
   }
-  RETURN_IF_ERROR(run_batch(inputs, chunks, settings_.batch_timeout, stager_.stage_batch(inputs)));
+  submit_batch(inputs);
+  stager_.copy_predicted_inputs();
+  RETURN_IF_ERROR(receive_chunks(std::exchange(submission_, std::nullopt).value(), inputs, chunks));
   const PolicyInput* reference = references_.handle_batch(read_brain_clock(), inputs, faults_);
   if (reference == nullptr) {
     return {};
@@ -86,33 +95,45 @@ Result<std::optional<InputFault>> PythonPolicy::run_reference(const PolicyInput&
                                                               Duration timeout) {
   std::vector<InputFault> faults = std::exchange(faults_, {});
   Trajectory chunk;
-  const Result<> result = run_batch({&input, 1}, {&chunk, 1}, timeout);
+  const Result<> result =
+      receive_chunks(send_batch({&input, 1}, timeout), {&input, 1}, {&chunk, 1});
   faults_.swap(faults);
   RETURN_IF_ERROR(result);
   return !faults.empty() && faults[0].has_raised ? std::optional(faults[0]) : std::nullopt;
 }
 
-Result<> PythonPolicy::run_batch(std::span<const PolicyInput> inputs, std::span<Trajectory> chunks,
-                                 Duration timeout, const std::optional<StagedBatch>& staged_batch) {
-  const BrainTime start_time = read_brain_clock();
-  std::vector<std::size_t> input_indices(inputs.size());
-  std::iota(input_indices.begin(), input_indices.end(), 0);
-  const auto exchange_messages = [&](const StagedBatch* batch) -> Result<> {
-    python_protocol::encode_batch(inputs, input_indices, batch, request_);
-    RETURN_IF_ERROR(process_->send_bytes(request_, start_time + timeout,
-                                         batch != nullptr ? batch->descriptor.get() : -1));
-    return receive_message(start_time + timeout);
-  };
-  Result<> result;
+PythonPolicy::Submission PythonPolicy::send_batch(std::span<const PolicyInput> inputs,
+                                                  Duration timeout,
+                                                  const std::optional<StagedBatch>& staged_batch) {
+  Submission submission{read_brain_clock(), timeout, std::vector<std::size_t>(inputs.size())};
   if (staged_batch) {
-    input_indices = staged_batch->input_indices;
-    result = exchange_messages(&*staged_batch);
+    submission.input_indices = staged_batch->input_indices;
+  } else {
+    std::iota(submission.input_indices.begin(), submission.input_indices.end(), 0);
   }
-  // A rerun needs the original arrays, and the policy may have modified those in the buffer.
-  if (!staged_batch || (result && reply_ == python_protocol::kResendHeader)) {
-    result = exchange_messages(nullptr);
-  }
-  return finish_call(result ? decode_reply(input_indices, chunks) : result, start_time, timeout);
+  python_protocol::encode_batch(inputs, submission.input_indices,
+                                staged_batch ? &*staged_batch : nullptr, request_);
+  submission.result = process_->send_bytes(request_, submission.start_time + timeout,
+                                           staged_batch ? staged_batch->descriptor.get() : -1);
+  return submission;
+}
+
+Result<> PythonPolicy::receive_chunks(const Submission& submission,
+                                      std::span<const PolicyInput> inputs,
+                                      std::span<Trajectory> chunks) {
+  const auto receive_reply = [&]() -> Result<> {
+    const BrainTime deadline = submission.start_time + submission.timeout;
+    RETURN_IF_ERROR(submission.result);
+    RETURN_IF_ERROR(receive_message(deadline));
+    // A rerun needs the original arrays, and the policy may have modified those in the buffer.
+    if (reply_ == python_protocol::kResendHeader) {
+      python_protocol::encode_batch(inputs, submission.input_indices, nullptr, request_);
+      RETURN_IF_ERROR(process_->send_bytes(request_, deadline));
+      RETURN_IF_ERROR(receive_message(deadline));
+    }
+    return decode_reply(submission.input_indices, chunks);
+  };
+  return finish_call(receive_reply(), submission.start_time, submission.timeout);
 }
 
 Result<> PythonPolicy::check_health() {

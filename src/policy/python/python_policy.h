@@ -29,14 +29,26 @@ class PythonPolicy final : public Policy {
   void predict_batch(std::span<const SharedTensors> tensors, bool is_final) override {
     stager_.predict_batch(tensors, is_final);
   }
+  void transfer_predicted_inputs() override { stager_.copy_predicted_inputs(); }
+  void submit_batch(std::span<const PolicyInput> inputs) override;
   [[nodiscard]] std::span<const InputFault> get_input_faults() const override { return faults_; }
   Result<> check_health() override;
   void cancel_calls() override;
   [[nodiscard]] bool was_terminated() const override { return was_terminated_; }
 
  private:
-  Result<> run_batch(std::span<const PolicyInput> inputs, std::span<Trajectory> chunks,
-                     Duration timeout, const std::optional<StagedBatch>& staged_batch = {});
+  // A batch that has been sent to the process.
+  struct Submission {
+    BrainTime start_time;
+    Duration timeout{};
+    std::vector<std::size_t> input_indices;  // In the order of the message.
+    Result<> result;
+  };
+
+  Submission send_batch(std::span<const PolicyInput> inputs, Duration timeout,
+                        const std::optional<StagedBatch>& staged_batch = {});
+  Result<> receive_chunks(const Submission& submission, std::span<const PolicyInput> inputs,
+                          std::span<Trajectory> chunks);
   // Returns the fault of `input`, if it has raised. Leaves faults_ unchanged.
   Result<std::optional<InputFault>> run_reference(const PolicyInput& input, Duration timeout);
   // Passes a success through. After an Error it stops the process, and adds how that ended.
@@ -54,6 +66,7 @@ class PythonPolicy final : public Policy {
   std::string reply_;
   std::size_t reply_data_bytes_ = 0;
   BatchStager stager_;
+  std::optional<Submission> submission_;  // Between submit_batch and compute_chunks.
   std::vector<InputFault> faults_;
   ReferenceInputs references_;
   // The previous process failed on it. It is a reference again only if the next process passes it.

@@ -10,7 +10,7 @@ using testing::ElementsAre;
 class BatchStagerTest : public testing::Test {
  protected:
   void SetUp() override {
-    ASSERT_TRUE(stager_.reset_buffers());
+    stager_.reset_buffers();
     stager_.set_retained_buffers({});
   }
 
@@ -29,10 +29,7 @@ class BatchStagerTest : public testing::Test {
       batch.push_back(get_tensors(letter));
     }
     stager_.predict_batch(batch, is_final);
-    const BrainTime deadline = read_brain_clock() + 60s;
-    while (stager_.get_copy_count() < expected_copy_count && read_brain_clock() < deadline) {
-      std::this_thread::sleep_for(1ms);
-    }
+    stager_.copy_predicted_inputs();
     ASSERT_EQ(stager_.get_copy_count(), expected_copy_count);
   }
 
@@ -95,7 +92,7 @@ TEST_F(BatchStagerTest, BuffersAreBoundedInSizeAndNumber) {
 
 TEST_F(BatchStagerTest, NextProcessGetsNewMemory) {
   const StagedBatch first = stage_batch("ab").value();
-  ASSERT_TRUE(stager_.reset_buffers());
+  stager_.reset_buffers();
   EXPECT_FALSE(stage_batch("cd"));
   stager_.set_retained_buffers({});
   EXPECT_EQ(read_buffer(stage_batch("cd").value()), "cd");

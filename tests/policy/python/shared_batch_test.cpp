@@ -73,7 +73,8 @@ TEST_F(SharedBatchTest, WholeBatchIsOneArrayThatThePolicyMayModify) {
 TEST_F(SharedBatchTest, ChunksAndFaultsFollowTheirInputsInAnySlotOrder) {
   make_inputs({"raise", "", "", ""});
   policy_->predict_batch({{inputs_[3].decoded_tensors, inputs_[0].decoded_tensors}}, false);
-  std::this_thread::sleep_for(100ms);  // Without it, the slots may be in the order of the inputs.
+  policy_->transfer_predicted_inputs();
+  policy_->submit_batch(inputs_);
   run_batch();
   ASSERT_EQ(policy_->get_input_faults().size(), 1);
   EXPECT_THAT(policy_->get_input_faults()[0], FieldsAre(0, true, "RuntimeError: bad image"));
