@@ -146,11 +146,7 @@ void BatchDispatcher::refuse_expired_requests(BrainTime now) {
     if (const RequestContext& context = entry++->second.context;
         context.get_deadline() < finish_time) {
       state_.queue.take_request(context.robot_key).input = {};
-      // Unlike REASON_DEADLINE, REASON_QUARANTINED does not count toward a failover.
-      replies_.send_go_local(now, context,
-                             state_.find_timed_trial(context.robot_key) != nullptr
-                                 ? proto::GoLocal::REASON_QUARANTINED
-                                 : proto::GoLocal::REASON_DEADLINE);
+      replies_.refuse_expired_request(now, context);
     }
   }
 }

@@ -117,7 +117,7 @@ void DecodingStage::start_jobs(BrainTime now) {
       continue;
     }
     if (is_expired(now, *request)) {
-      replies_.send_go_local(now, request->context, proto::GoLocal::REASON_DEADLINE);
+      replies_.refuse_expired_request(now, request->context);
     } else {
       job_bytes_ += request->decoded_bytes;
       Job& job = decoder->emplace(Job{std::move(*request), now, is_outlier_job});
@@ -175,7 +175,7 @@ void DecodingStage::refuse_expired_requests(BrainTime now) {
     if (!is_expired(now, request)) {
       return false;
     }
-    replies_.send_go_local(now, request.context, proto::GoLocal::REASON_DEADLINE);
+    replies_.refuse_expired_request(now, request.context);
     waiting_positions_.erase(request.context.robot_key);
     return true;
   });

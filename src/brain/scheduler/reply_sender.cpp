@@ -210,6 +210,14 @@ void ReplySender::transmit_chunk(BrainTime now, const RequestContext& request_co
   }
 }
 
+// Unlike REASON_DEADLINE, REASON_QUARANTINED does not count toward a failover.
+void ReplySender::refuse_expired_request(BrainTime now, const RequestContext& request_context) {
+  send_go_local(now, request_context,
+                state_.find_timed_trial(request_context.robot_key) != nullptr
+                    ? proto::GoLocal::REASON_QUARANTINED
+                    : proto::GoLocal::REASON_DEADLINE);
+}
+
 void ReplySender::send_go_local(BrainTime now, const RequestContext& request_context,
                                 proto::GoLocal::Reason reason, const std::string& detail,
                                 Duration retry_after) {

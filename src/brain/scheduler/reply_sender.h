@@ -22,6 +22,7 @@ class ReplySender {
   void send_go_local(BrainTime now, const RequestContext& request_context,
                      proto::GoLocal::Reason reason, const std::string& detail = {},
                      Duration retry_after = {});
+  void refuse_expired_request(BrainTime now, const RequestContext& request_context);
   // Returns true if it has sent REASON_QUARANTINED.
   bool refuse_if_quarantined(BrainTime now, const RequestContext& request_context);
   void reply_to_probe(BrainTime now, BrainTime arrival_time, const Endpoint& source,
