@@ -23,3 +23,21 @@ compares the inodes of the hidden paths and their ancestors with those of the bi
 on a match. Names would miss a shared directory that is renamed to `secrets`.
 
 The ancestors are read-only, because a file that a policy created in a writable copy would be lost silently.
+
+## The default
+
+Until 0.5.0 only the systemd unit isolated its workers.
+
+| Option for the default | Verdict |
+|---|---|
+| Option 4 everywhere | The directory of the configuration is the policy's working directory, and an ancestor of `secrets`. So is `$HOME` for a cluster below it. Policies that write a log, a checkpoint or `~/.cache` there would fail, and below `/tmp` their files would vanish. Our own camera benchmark and image test are such policies |
+| An empty mount on each hidden path, and a check each second (option 1) | Chosen. Nothing else changes for a policy. `secret add` writes inside the hidden directory, so a rotation is never visible. A new directory is, for up to a second |
+| Without user namespaces: run unisolated, with a warning | The same leak, in most containers |
+| Without user namespaces: refuse | Stops every site that runs in a container. It remains for a kernel without Landlock |
+| Without user namespaces: Landlock (option 2), with the entries of option 4 | Chosen. It keeps that option's defect, a replaced `resolv.conf`, until the worker restarts |
+
+The supervisor keeps each masked path open. Otherwise a directory that is removed and created again could get the same inode
+number, lose its mount, and pass the check. The default's check ignores other brains' data: under option 4, any brain that starts
+in a shared directory reloads the model, which failed one run in five of the new test beside other tests.
+
+A child process tries a mount first, because Ubuntu 24.04 is documented to allow the namespace and deny its capabilities. That host was not tested.
