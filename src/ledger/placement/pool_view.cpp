@@ -151,11 +151,18 @@ void PoolView::count_placed_robot(BrainTime now, BrainId owner_id, int change) {
   zones_[owner.zone_index].placed_count += change;
 }
 
-// Unless the brain has a reason to hand robots over, the path to it has failed.
+// A brain hands single robots over whenever it is briefly overloaded. Its path has failed only if
+// at least as many leave as still work there.
 void PoolView::record_departure(BrainTime now, BrainId owner_id) {
   BrainView& owner = get_brain(now, owner_id);
-  if (!owner.is_home() && get_health(now, owner) != BrainHealth::kUnusable && owner.report &&
-      owner.report->degradation() < proto::DEGRADATION_ACTIVE_RATE) {
+  if (owner.is_home() || !owner.report || get_health(now, owner) == BrainHealth::kUnusable ||
+      owner.report->degradation() >= proto::DEGRADATION_ACTIVE_RATE) {
+    return;
+  }
+  std::erase_if(owner.departure_times, [&](BrainTime time) { return now - time > kLostTimeout; });
+  owner.departure_times.push_back(now);
+  if (static_cast<double>(owner.departure_times.size()) >=
+      std::min<double>(owner.report->site_demand_hz() / rate_hz_, owner.placed_count - 1)) {
     owner.suspect_until = now + kSuspicionDuration;
     zones_[owner.zone_index].move_limiter.record_failure(now);
   }

@@ -51,6 +51,7 @@ struct BrainView {
   std::vector<int> standby_counts_by_brain;
   // Of this site's task assignments that `report` does not include yet.
   std::vector<BrainTime> activation_times;
+  std::vector<BrainTime> departure_times;  // Of robots that have just left it without advice.
 
   [[nodiscard]] bool is_allowed() const { return zone_index != ZoneTable::kExcludedIndex; }
   [[nodiscard]] bool is_home() const { return zone_index == ZoneTable::kHomeIndex; }

@@ -11,8 +11,9 @@ namespace fleetbrain {
 namespace {
 
 // A trend must hold from each of these windows to the next, so that a step is not taken for one.
-constexpr std::size_t kWindowCount = 4;
-constexpr Duration kWindowDuration = 4s;
+constexpr int kWindowCount = 4;
+constexpr Duration kShortWindow = 4s;
+constexpr Duration kLongWindow = 8s;
 // What an autoscaler adds to the start delay: its polling interval, and that of its metrics.
 constexpr Duration kReactionDelay = 5s;
 // A zone that is unreachable for longer is replaced. A shorter outage is over before a brain
@@ -64,43 +65,66 @@ void update_start_time(BrainTime now, bool holds, std::optional<BrainTime>& star
   start_time = holds ? std::optional(start_time.value_or(now)) : std::nullopt;
 }
 
-// The site's demand at the nominal rate. While tasks wait for capacity, it includes the idle robots
-// that would take them.
-double measure_demand(BrainTime now, const PoolView& pool, std::uint64_t queued_task_count) {
-  const double rate_hz = pool.get_directory().get_config().control.rate_hz;
-  double demand_hz = 0;
+struct SiteDemand {
+  double served_hz = 0;  // At the nominal rate.
+  double queued_hz = 0;  // Of the idle robots that would take the tasks that wait for capacity.
   double robot_count = 0;
-  bool is_overloaded = false;
+};
+
+SiteDemand measure_demand(BrainTime now, const PoolView& pool, std::uint64_t queued_task_count) {
+  const double rate_hz = pool.get_directory().get_config().control.rate_hz;
+  SiteDemand demand;
   for (const BrainView& brain : pool.get_brains()) {
     if (brain.report && !PoolView::is_report_overdue(now, brain)) {
-      demand_hz += brain.report->site_demand_hz();
-      robot_count += brain.report->site_robot_count();
-      is_overloaded |= brain.is_home() && brain.get_mean_load() > 1;
+      demand.served_hz += brain.report->site_demand_hz();
+      demand.robot_count += brain.report->site_robot_count();
     }
   }
-  const double queued_hz = is_overloaded ? static_cast<double>(queued_task_count) * rate_hz : 0;
-  return std::max(demand_hz, std::min(demand_hz + queued_hz, robot_count * rate_hz));
+  if (pool.get_subset_load() > 1) {
+    demand.queued_hz = std::min(static_cast<double>(queued_task_count) * rate_hz,
+                                std::max(demand.robot_count * rate_hz - demand.served_hz, 0.0));
+  }
+  return demand;
 }
 
 }  // namespace
 
-double ScalingAdvisor::forecast_demand(BrainTime now, Duration lead_time) const {
-  std::array<double, kWindowCount> means_hz{};  // The newest first.
-  std::array<int, kWindowCount> sample_counts{};
+std::optional<double> ScalingAdvisor::compute_mean_demand(BrainTime begin, BrainTime end) const {
+  double sum_hz = 0;
+  int sample_count = 0;
   for (const Sample& sample : samples_) {
-    const auto index = static_cast<std::size_t>((now - sample.time) / kWindowDuration);
-    means_hz.at(index) += (sample.demand_hz - means_hz.at(index)) / ++sample_counts.at(index);
+    sum_hz += sample.time > begin && sample.time <= end ? sample.demand_hz : 0;
+    sample_count += sample.time > begin && sample.time <= end ? 1 : 0;
   }
-  if (std::ranges::count(sample_counts, 0) > 0) {
-    return means_hz.front();
+  return sample_count > 0 ? std::optional(sum_hz / sample_count) : std::nullopt;
+}
+
+double ScalingAdvisor::compute_trend(BrainTime now, Duration window) const {
+  std::array<double, kWindowCount> means_hz{};  // The newest first.
+  for (int index = 0; index < kWindowCount; ++index) {
+    const auto mean_hz = compute_mean_demand(now - (index + 1) * window, now - index * window);
+    if (!mean_hz) {
+      return 0;
+    }
+    means_hz.at(index) = *mean_hz;
   }
   double increase_hz = (means_hz.front() - means_hz.back()) / (kWindowCount - 1);
-  for (std::size_t index = 1; index < kWindowCount; ++index) {
-    increase_hz = std::min(increase_hz, kWindowCount * (means_hz[index - 1] - means_hz[index]));
+  for (int index = 1; index < kWindowCount; ++index) {
+    increase_hz = std::min(increase_hz, 2 * (means_hz.at(index - 1) - means_hz.at(index)));
   }
-  return std::max(means_hz.front() + increase_hz * to_seconds(lead_time + kWindowDuration / 2) /
-                                         to_seconds(kWindowDuration),
-                  (means_hz[0] + means_hz[1]) / 2);
+  return std::max(increase_hz, 0.0) / to_seconds(window);
+}
+
+// An autoscaler keeps the highest recent count, and so pays for every peak of the noise. The quick
+// trend is therefore used only while the site lacks capacity.
+double ScalingAdvisor::forecast_demand(BrainTime now, Duration lead_time,
+                                       bool is_site_short) const {
+  const double mean_hz = compute_mean_demand(now - kLongWindow, now).value_or(0);
+  const double recent_hz = compute_mean_demand(now - kShortWindow, now).value_or(0);
+  const double trend = std::max(compute_trend(now, kLongWindow),
+                                is_site_short ? compute_trend(now, kShortWindow) : 0);
+  const double forecast_hz = mean_hz + trend * to_seconds(lead_time + kLongWindow / 2);
+  return is_site_short ? std::max(forecast_hz, recent_hz) : forecast_hz;
 }
 
 void ScalingAdvisor::update_supply(BrainTime now, const ZoneView& zone, bool is_site_short,
@@ -112,9 +136,10 @@ void ScalingAdvisor::update_supply(BrainTime now, const ZoneView& zone, bool is_
   if (joined.brain_count > 0) {
     request.brain_hz = joined.capacity_hz / joined.brain_count;
   }
-  // Only a rise from a met request times a start: a later brain may be that of an earlier request.
+  // The brain may be that of an earlier request, so a shorter time lowers the estimate slowly.
   if (has_grown && request.start_time && !request.outage_time) {
-    measured_lead_time_ = std::max(now - *request.start_time, measured_lead_time_.value_or(0s) / 2);
+    measured_lead_time_ =
+        std::max(now - *request.start_time, measured_lead_time_.value_or(0s) * 9 / 10);
   }
   const bool is_met = request.supply_hz >= request.capacity_hz;
   update_start_time(now, !is_met && !has_grown && (request.start_time || request.was_met),
@@ -135,14 +160,21 @@ void ScalingAdvisor::update_supply(BrainTime now, const ZoneView& zone, bool is_
 void ScalingAdvisor::record_sample(BrainTime now, const PoolView& pool,
                                    std::uint64_t queued_task_count) {
   const ClusterConfig& config = pool.get_directory().get_config();
-  samples_.push_back({now, measure_demand(now, pool, queued_task_count)});
-  while (now - samples_.front().time >= kWindowCount * kWindowDuration) {
-    samples_.pop_front();
+  const SiteDemand demand = measure_demand(now, pool, queued_task_count);
+  if (demand.robot_count > 0) {
+    samples_.push_back({now, demand.served_hz});
   }
+  std::erase_if(samples_, [&](const Sample& sample) {
+    return now - sample.time >= kWindowCount * kLongWindow;
+  });
   const Duration max_lead_time = config.scaling.start_delay + kReactionDelay;
-  const double demand_hz = forecast_demand(
-      now,
-      std::clamp(measured_lead_time_.value_or(max_lead_time), max_lead_time / 2, max_lead_time));
+  const Duration lead_time =
+      std::clamp(measured_lead_time_.value_or(max_lead_time), max_lead_time / 2, max_lead_time);
+  const double demand_hz =
+      std::max(forecast_demand(now, lead_time, pool.lacks_capacity(now)),
+               demand.queued_hz > 0
+                   ? compute_mean_demand(now - kShortWindow, now).value_or(0) + demand.queued_hz
+                   : 0);
 
   const std::vector<ZoneView*>& zones = pool.get_zones().get_ordered_zones();
   const BrainTotals& home = zones.front()->totals;

@@ -37,7 +37,10 @@ class ScalingAdvisor {
     bool was_met = true;                     // At the last sample.
   };
 
-  [[nodiscard]] double forecast_demand(BrainTime now, Duration lead_time) const;
+  [[nodiscard]] std::optional<double> compute_mean_demand(BrainTime begin, BrainTime end) const;
+  // In Hz per second; 0 unless the demand has risen from each of the last windows to the next.
+  [[nodiscard]] double compute_trend(BrainTime now, Duration window) const;
+  [[nodiscard]] double forecast_demand(BrainTime now, Duration lead_time, bool is_site_short) const;
   void update_supply(BrainTime now, const ZoneView& zone, bool is_site_short, Request& request);
 
   std::deque<Sample> samples_;

@@ -24,8 +24,8 @@ struct BrainTotals {
   [[nodiscard]] double compute_available_hz(double load) const;
 };
 
-// Limits the moves into a zone whose paths fail although its reports arrive. Each robot that leaves
-// the zone by itself divides the rate. Each move raises it, as in a slow start.
+// Limits the moves into a zone whose paths fail although its reports arrive. Each failure divides
+// the rate. Each move raises it, as in a slow start.
 class MoveLimiter {
  public:
   void record_failure(BrainTime now);
