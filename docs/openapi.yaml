@@ -1057,7 +1057,7 @@ components:
       type: object
       required: [id, state, robots, site_robots, active_robots, shed_robots, demand_hz, capacity_hz,
                  load, rate_hz, idle_rate_hz, hold_time_p99_ms, idle_robots, held_robots,
-                 max_rate_hz, required_horizon_ms]
+                 max_rate_hz, required_horizon_ms, zone, joined]
       properties:
         id: {type: integer}
         state: {enum: [serving, not_ready, draining, lost]}
