@@ -341,7 +341,7 @@ class Placement::Implementation {
       if (source.is_home()) {
         return advise_move(now, robot_id, draw_overflow_target(now, pool_, robot.joints, random_));
       }
-      return plan_return(now, robot_id);
+      return plan_return(now, robot_id, /*leaves_zone=*/true);
     }
     const double level =
         is_urgent ? std::max(pool_.get_subset_load(), 1.0) : pool_.get_zone_load(source.zone_index);
@@ -351,16 +351,17 @@ class Placement::Implementation {
     const BrainView* target = is_due ? draw_target(now, pool_, robot.joints, source,
                                                    {level, is_urgent, excluded}, random_)
                                      : nullptr;
-    return target == nullptr || is_valid_pair(source, *target) ? advise_move(now, robot_id, target)
-                                                               : plan_return(now, robot_id);
+    return target == nullptr || is_valid_pair(source, *target)
+               ? advise_move(now, robot_id, target)
+               : plan_return(now, robot_id, /*leaves_zone=*/false);
   }
 
   // Moves a robot to its standby at home.
-  PlacementDecision plan_return(BrainTime now, RobotId robot_id) {
+  PlacementDecision plan_return(BrainTime now, RobotId robot_id, bool leaves_zone) {
     const RobotRecord& robot = robots_[robot_id];
     const BrainView& standby = pool_.get_brain(now, *robot.brains.standby);
     if (PoolView::get_health(now, standby) != BrainHealth::kHealthy ||
-        !can_pass_through_home(pool_, pool_.get_brain(now, *robot.brains.owner))) {
+        !can_return_home(pool_, pool_.get_brain(now, *robot.brains.owner), leaves_zone)) {
       return {};
     }
     return advise_move(now, robot_id, &standby);

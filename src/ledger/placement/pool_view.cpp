@@ -142,6 +142,7 @@ void PoolView::record_report(BrainTime now, const proto::LoadReport& report) {
       report.announcement().reply_age_ms() * 1ms > 2 * kLostTimeout) {
     brain.report->set_can_serve(false);
   }
+  detect_path_failure(now, brain);
   refresh_brain(now, brain);
 }
 
@@ -151,20 +152,25 @@ void PoolView::count_placed_robot(BrainTime now, BrainId owner_id, int change) {
   zones_[owner.zone_index].placed_count += change;
 }
 
-// A brain hands single robots over whenever it is briefly overloaded. Its path has failed only if
-// at least as many leave as still work there.
 void PoolView::record_departure(BrainTime now, BrainId owner_id) {
-  BrainView& owner = get_brain(now, owner_id);
-  if (owner.is_home() || !owner.report || get_health(now, owner) == BrainHealth::kUnusable ||
-      owner.report->degradation() >= proto::DEGRADATION_ACTIVE_RATE) {
-    return;
+  if (BrainView& owner = get_brain(now, owner_id); !owner.is_home() && !is_lost(now, owner)) {
+    owner.departure_times.push_back(now);
   }
-  std::erase_if(owner.departure_times, [&](BrainTime time) { return now - time > kLostTimeout; });
-  owner.departure_times.push_back(now);
-  if (static_cast<double>(owner.departure_times.size()) >=
-      std::min<double>(owner.report->site_demand_hz() / rate_hz_, owner.placed_count - 1)) {
-    owner.suspect_until = now + kSuspicionDuration;
-    zones_[owner.zone_index].move_limiter.record_failure(now);
+}
+
+// Robots also leave a brain that has died, drains or is overloaded. So only a later report shows
+// that the path has failed, and only if at least as many robots have left as still work there.
+void PoolView::detect_path_failure(BrainTime now, BrainView& brain) {
+  if (!brain.report->can_serve() || brain.report->degradation() >= proto::DEGRADATION_ACTIVE_RATE) {
+    brain.departure_times.clear();
+  }
+  std::erase_if(brain.departure_times, [&](BrainTime time) { return now - time > kLostTimeout; });
+  if (!brain.departure_times.empty() &&
+      static_cast<double>(brain.departure_times.size()) >=
+          std::min<double>(brain.report->site_demand_hz() / rate_hz_, brain.placed_count)) {
+    brain.departure_times.clear();
+    brain.suspect_until = now + kSuspicionDuration;
+    zones_[brain.zone_index].move_limiter.record_failure(now);
   }
 }
 

@@ -113,6 +113,7 @@ class PoolView {
   void update_robot_demand(BrainTime now);
   // Copies the brain's entry in the directory, or its absence.
   void describe_brain(BrainTime now, BrainView& brain);
+  void detect_path_failure(BrainTime now, BrainView& brain);
   void erase_departed_brains(BrainTime now);
   void refresh_subset(BrainTime now);
   void refresh_zones(BrainTime now);

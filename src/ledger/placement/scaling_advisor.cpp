@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <limits>
 #include <numeric>
 #include <utility>
@@ -14,6 +15,8 @@ namespace {
 constexpr int kWindowCount = 4;
 constexpr Duration kShortWindow = 4s;
 constexpr Duration kLongWindow = 8s;
+// Of the standard deviation of one sample: a smaller rise between two windows counts as none.
+constexpr double kNoiseFraction = 0.3;
 // What an autoscaler adds to the start delay: its polling interval, and that of its metrics.
 constexpr Duration kReactionDelay = 5s;
 // A zone that is unreachable for longer is replaced. A shorter outage is over before a brain
@@ -99,7 +102,7 @@ std::optional<double> ScalingAdvisor::compute_mean_demand(BrainTime begin, Brain
   return sample_count > 0 ? std::optional(sum_hz / sample_count) : std::nullopt;
 }
 
-double ScalingAdvisor::compute_trend(BrainTime now, Duration window) const {
+double ScalingAdvisor::compute_trend(BrainTime now, Duration window, double rate_hz) const {
   std::array<double, kWindowCount> means_hz{};  // The newest first.
   for (int index = 0; index < kWindowCount; ++index) {
     const auto mean_hz = compute_mean_demand(now - (index + 1) * window, now - index * window);
@@ -108,21 +111,24 @@ double ScalingAdvisor::compute_trend(BrainTime now, Duration window) const {
     }
     means_hz.at(index) = *mean_hz;
   }
+  // The number of working robots varies as a Poisson count does.
+  const double noise_hz = kNoiseFraction * std::sqrt(means_hz.front() * rate_hz);
   double increase_hz = (means_hz.front() - means_hz.back()) / (kWindowCount - 1);
   for (int index = 1; index < kWindowCount; ++index) {
-    increase_hz = std::min(increase_hz, 2 * (means_hz.at(index - 1) - means_hz.at(index)));
+    increase_hz = std::min(
+        increase_hz, (kWindowCount - 1) * (means_hz.at(index - 1) - means_hz.at(index) - noise_hz));
   }
   return std::max(increase_hz, 0.0) / to_seconds(window);
 }
 
 // An autoscaler keeps the highest recent count, and so pays for every peak of the noise. The quick
 // trend is therefore used only while the site lacks capacity.
-double ScalingAdvisor::forecast_demand(BrainTime now, Duration lead_time,
+double ScalingAdvisor::forecast_demand(BrainTime now, Duration lead_time, double rate_hz,
                                        bool is_site_short) const {
   const double mean_hz = compute_mean_demand(now - kLongWindow, now).value_or(0);
   const double recent_hz = compute_mean_demand(now - kShortWindow, now).value_or(0);
-  const double trend = std::max(compute_trend(now, kLongWindow),
-                                is_site_short ? compute_trend(now, kShortWindow) : 0);
+  const double trend = std::max(compute_trend(now, kLongWindow, rate_hz),
+                                is_site_short ? compute_trend(now, kShortWindow, rate_hz) : 0);
   const double forecast_hz = mean_hz + trend * to_seconds(lead_time + kLongWindow / 2);
   return is_site_short ? std::max(forecast_hz, recent_hz) : forecast_hz;
 }
@@ -171,7 +177,7 @@ void ScalingAdvisor::record_sample(BrainTime now, const PoolView& pool,
   const Duration lead_time =
       std::clamp(measured_lead_time_.value_or(max_lead_time), max_lead_time / 2, max_lead_time);
   const double demand_hz =
-      std::max(forecast_demand(now, lead_time, pool.lacks_capacity(now)),
+      std::max(forecast_demand(now, lead_time, config.control.rate_hz, pool.lacks_capacity(now)),
                demand.queued_hz > 0
                    ? compute_mean_demand(now - kShortWindow, now).value_or(0) + demand.queued_hz
                    : 0);

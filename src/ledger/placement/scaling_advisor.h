@@ -39,8 +39,9 @@ class ScalingAdvisor {
 
   [[nodiscard]] std::optional<double> compute_mean_demand(BrainTime begin, BrainTime end) const;
   // In Hz per second; 0 unless the demand has risen from each of the last windows to the next.
-  [[nodiscard]] double compute_trend(BrainTime now, Duration window) const;
-  [[nodiscard]] double forecast_demand(BrainTime now, Duration lead_time, bool is_site_short) const;
+  [[nodiscard]] double compute_trend(BrainTime now, Duration window, double rate_hz) const;
+  [[nodiscard]] double forecast_demand(BrainTime now, Duration lead_time, double rate_hz,
+                                       bool is_site_short) const;
   void update_supply(BrainTime now, const ZoneView& zone, bool is_site_short, Request& request);
 
   std::deque<Sample> samples_;

@@ -76,12 +76,14 @@ const BrainView* draw_overflow_target(BrainTime now, PoolView& pool,
   return target;
 }
 
-bool can_pass_through_home(const PoolView& pool, const BrainView& source) {
+bool can_return_home(const PoolView& pool, const BrainView& source, bool leaves_zone) {
   const ZoneView& home = pool.get_zones()[ZoneTable::kHomeIndex];
   const double demand_hz =
       (home.placed_count + 1) * pool.get_robot_demand_hz() + home.totals.other_demand_hz;
-  return count_excess_robots(pool, home) < 2 * count_tolerated_robots(pool, home) ||
-         demand_hz < source.get_mean_load() * home.totals.capacity_hz;
+  const double max_load =
+      std::max(kZoneFillLoad * (1 + 2 * kZoneHysteresis), source.get_mean_load());
+  return demand_hz < max_load * home.totals.capacity_hz ||
+         (leaves_zone && count_excess_robots(pool, home) < 2 * count_tolerated_robots(pool, home));
 }
 
 }  // namespace fleetbrain

@@ -24,7 +24,8 @@ bool draw_zone_departure(const PoolView& pool, const BrainView& source, Random& 
 const BrainView* draw_overflow_target(BrainTime now, PoolView& pool,
                                       const JointCompatibility& joints, Random& random);
 
-// Whether the home zone can take a robot of `source` on its way to a third brain.
-bool can_pass_through_home(const PoolView& pool, const BrainView& source);
+// Whether the home zone can take a robot of `source`. Unless `leaves_zone`, the move only evens the
+// brains of the source's zone, which is not worth an overload at home.
+bool can_return_home(const PoolView& pool, const BrainView& source, bool leaves_zone);
 
 }  // namespace fleetbrain

@@ -89,6 +89,18 @@ TEST_F(ZonesTest, FewRobotsTryAZoneWhosePathsFail) {
   EXPECT_NEAR(count_robots("region"), overflow_count, 6);
 }
 
+TEST_F(ZonesTest, PreemptionDoesNotSlowTheMovesIntoItsZone) {
+  const BrainId first_id = join_brains({"region", 30ms}, 12);
+  robot_demand_hz = 10;
+  run_for(30s);
+  const int overflow_count = count_robots("region");
+  for (std::uint32_t index = 0; index < 5; ++index) {
+    brains.erase(BrainId{first_id.value + index});
+  }
+  run_for(4s);
+  EXPECT_NEAR(count_robots("region"), overflow_count, 10);
+}
+
 TEST_F(ZonesTest, JoinedBrainGetsRobotsWithinTwoSeconds) {
   robot_demand_hz = 6;
   run_for(20s);
