@@ -4,6 +4,7 @@ import json
 import re
 import shlex
 import subprocess
+import sys
 import tomllib
 from collections.abc import Iterator
 from pathlib import Path
@@ -179,6 +180,8 @@ def create_jobs(is_full: bool) -> list[Job]:
     base_commit = None if is_full else Path(".ci/last_full_run.txt").read_text().split()[-1]
     return [
         *create_build_jobs(),
+        Job("test/job_queue", [sys.executable, "-Bm", "pytest", "-pno:cacheprovider", ".ci/tests"],
+            environment={"PYTHONPATH": ".ci"}),
         *create_source_check_jobs(base_commit),
         *create_test_jobs("test", "release"),
         *create_test_jobs("asan", "asan"),

@@ -6,9 +6,7 @@ from pathlib import Path
 
 import pytest
 
-sys.path.append(str(Path(__file__).resolve().parents[2] / ".ci"))
-
-from job_queue import Job, JobQueue  # noqa: E402
+from job_queue import Job, JobQueue
 
 CORES = sorted(os.sched_getaffinity(0))[:2]
 
@@ -32,7 +30,6 @@ def test_starts_the_longest_chain_first(tmp_path: Path) -> None:
     assert [result.job.name for result in results] == ["build", "test", "long", "short"]
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
 def test_jobs_with_own_cores_share_no_core_and_no_network(tmp_path: Path) -> None:
     script = "import os; print(*os.sched_getaffinity(0), os.readlink('/proc/self/ns/net'))"
     jobs = [Job(f"job{core}", [sys.executable, "-c", script], has_own_cores=True) for core in CORES]
