@@ -131,6 +131,11 @@ std::vector<MemberId> Recovery::list_unsurveyed_members() const {
   return member_ids;
 }
 
+bool Recovery::is_suspended() const {
+  return state_.rival &&
+         state_.input_time < state_.rival->contact_time + 2 * state_.options.max_election_timeout;
+}
+
 RecoveryScope Recovery::get_scope() const {
   RecoveryScope scope{.seed_members = state_.seed_members,
                       .awaits_all_seeds = seed_deadline_.has_value(),
@@ -139,7 +144,8 @@ RecoveryScope Recovery::get_scope() const {
                       .covered_generation = state_.records.covered_generation,
                       .has_committed_work = state_.records.has_committed_work,
                       .read_error = state_.records.read_error};
-  if (state_.rival) {
+  // A history that is about to start a generation has been chosen.
+  if (state_.rival && (is_suspended() || scope.covered_generation != kMaxGeneration)) {
     scope.rival = fmt::format(
         "member {} holds another history, generation={}, which may lack the entries from index={} "
         "to "
@@ -239,10 +245,7 @@ void Recovery::evaluate_round(BrainTime now) {
   if (seed_deadline_ && now >= *seed_deadline_) {
     seed_deadline_.reset();
   }
-  // Otherwise the members of a running quorum could recover from each other in turn.
-  const bool is_suspended =
-      state_.rival && now < state_.rival->contact_time + 2 * state_.options.max_election_timeout;
-  if (!is_suspended && has_recovery_quorum(replies_, get_scope())) {
+  if (!is_suspended() && has_recovery_quorum(replies_, get_scope())) {
     force_deadline_.reset();
     forced_members_.clear();
     adopt_target(now);

@@ -61,6 +61,9 @@ class Recovery {
     bool is_later = false;
   };
 
+  // True while a rival history is in contact. No round completes then, or the members of a running
+  // quorum could recover from each other in turn.
+  [[nodiscard]] bool is_suspended() const;
   [[nodiscard]] RecoveryScope get_scope() const;
   // The possible members that could still report a later history. Empty while a quorum runs.
   [[nodiscard]] std::vector<MemberId> list_unsurveyed_members() const;

@@ -93,8 +93,7 @@ std::string describe_record_conflict(const RecoveryReplies& replies, const Recov
            "site's id; restore its backup, give a new site another id with `fleetbrain site add`, "
            "or move that id's files out of every revoked_keys/";
   }
-  // A history that is about to start a generation has been chosen.
-  if (!scope.rival.empty() && scope.covered_generation != kMaxGeneration) {
+  if (!scope.rival.empty()) {
     return scope.rival + "; both are kept until `fleetbrain ledger choose`";
   }
   for (const auto& [member_id, reply] : replies) {

@@ -33,7 +33,7 @@ struct RecoveryScope {
   std::uint32_t covered_generation = 0;
   bool has_committed_work = false;
   std::string read_error;
-  std::string rival;  // Describes MemberState::rival; empty without one.
+  std::string rival;  // Describes MemberState::rival, if that stops the group.
   // A brain without a replica that has known a leader in a later term than that of any reply.
   std::optional<MemberId> later_leader_witness;
   // The highest of this generation that a brain without a replica has reported, and that brain.

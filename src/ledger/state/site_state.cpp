@@ -257,14 +257,7 @@ proto::LedgerResponse SiteState::apply_operation(TaskTransaction& transaction,
     case proto::Operation::kResolveTask:
       return resolve_task(transaction, operation.resolve_task());
     case proto::Operation::kBootRobot:
-      if (!transaction.has_version_3()) {
-        operation.mutable_boot_robot()->mutable_request()->clear_sdk_version();
-        operation.mutable_boot_robot()->mutable_request()->clear_labels();
-      }
-      if (robots_.boot_robot(operation.boot_robot(), get_generation(), time_ms)) {
-        withdraw_assignment(transaction, RobotId{operation.boot_robot().robot_id()},
-                            proto::FAILURE_REASON_ROBOT_RESTARTED);
-      }
+      boot_robot(transaction, *operation.mutable_boot_robot(), time_ms);
       break;
     case proto::Operation::kUpdateRobot:
       update_robot(transaction, operation.update_robot(), time_ms);
@@ -311,6 +304,18 @@ proto::LedgerResponse SiteState::apply_operation(TaskTransaction& transaction,
       throw UnsupportedCommand("the command has an operation of an unknown type");
   }
   return response;
+}
+
+void SiteState::boot_robot(TaskTransaction& transaction, proto::BootOperation& operation,
+                           std::int64_t time_ms) {
+  if (!transaction.has_version_3()) {
+    operation.mutable_request()->clear_sdk_version();
+    operation.mutable_request()->clear_labels();
+  }
+  if (robots_.boot_robot(operation, get_generation(), time_ms)) {
+    withdraw_assignment(transaction, RobotId{operation.robot_id()},
+                        proto::FAILURE_REASON_ROBOT_RESTARTED);
+  }
 }
 
 void SiteState::update_robot(TaskTransaction& transaction, const proto::RobotOperation& operation,
