@@ -43,8 +43,8 @@ def parse_fields(message: bytes) -> dict[int, bytes]:
 def read_state(cluster: LocalCluster, brain_id: int) -> tuple[bytes, bytes]:
     """Returns the position of the replica's last applied entry, and its records."""
     connection = http.client.HTTPConnection(cluster.get_api_address(brain_id))
-    connection.request("GET", f"{SITE}/ledger/snapshot?brain={brain_id}&transfer="
-                       f"{next(transfer_ids)}", headers={"Authorization": f"Bearer {cluster.token}"})
+    target = f"{SITE}/ledger/snapshot?brain={brain_id}&transfer={next(transfer_ids)}"
+    connection.request("GET", target, headers={"Authorization": f"Bearer {cluster.token}"})
     chunk = parse_fields(parse_fields(connection.getresponse().read())[2])
     assert 6 not in chunk, "the state has several chunks"
     return parse_fields(chunk[4])[1], chunk[5].removeprefix(b"\xff" * 4)
