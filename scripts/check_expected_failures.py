@@ -20,8 +20,9 @@ LIVENESS_PROMISES = ("P4", "P5", "P8")
 # A cluster that never recovers needs an entry of its own, although it is reported under P4.
 PERMANENT_FAILURE = "no recovery after the faults"
 CASE_VERDICTS = ("FAIL", "ERROR")
+REFUSAL = "exit status 2 []"  # The run has not started, so it has no report.
 SAFETY_KEYS = re.compile(r"lost|duplicate|violation")
-ENTRY = re.compile(r"(\w+): (.+?): (P[458]|FAIL|ERROR|benchmark|\w+ [<>]= [\d.]+)")
+ENTRY = re.compile(r"(\w+): (.+?): (P[458]|FAIL|ERROR|benchmark|refused|\w+ [<>]= [\d.]+)")
 SEED_RATE_ENTRY = re.compile(r"seeds: at most (\d+) in 10000 violate P4, P5 or P8")
 MISSED_LIMIT = re.compile(r"(\w+) = (-?[\d.]+(?:e[-+]?\d+)?) \(at (most|least) \S+\)")
 # How often a product that fails at exactly the listed rate may exceed the maximum count.
@@ -46,6 +47,8 @@ class Entry:
             return is_benchmark or (
                 self.allowance.startswith(prefix) and
                 sign * float(value) <= sign * float(self.allowance.removeprefix(prefix)))
+        if finding == REFUSAL:
+            return self.allowance == "refused"
         if finding in LIVENESS_PROMISES:
             return is_benchmark or finding == self.allowance
         return finding in CASE_VERDICTS and finding == self.allowance

@@ -15,6 +15,7 @@ scenarios: a.toml: chunk_rate_hz >= 8.5
 scenarios: a.toml: tasks_lost <= 5
 scenarios: b.toml: P4
 scenarios: limits/*: benchmark
+scenarios: limits/d.toml: refused
 cases: open_bug: FAIL
 """
 
@@ -46,6 +47,9 @@ def run_checker(directory: Path, stage: str, command: list[str],
     ("scenarios", "limits/c.toml seed 1", "exit status -6 []", False),
     ("scenarios", "limits/c.toml seed 1", "exit status 1 []", False),
     ("scenarios", "limits/c.toml seed 1", "exit status 3 [P4] fault 1 was not applied", False),
+    ("scenarios", "limits/c.toml seed 1", "exit status 2 []", False),
+    ("scenarios", "limits/d.toml seed 1", "exit status 2 []", True),
+    ("scenarios", "limits/d.toml seed 1", "exit status 2 [] fault 1 was not applied", False),
     ("seeds", "seed 1", "P4 at 3.000 s: late | P8 at 4.000 s: failed batches", True),
     ("seeds", "seed 1", "P3 at 3.000 s: repeated pick | P4 at 4.000 s: late", False),
     ("seeds", "seed 1", "P4 at 3.000 s: late | tasks_unfinished = 1 (at most 0)", False),
