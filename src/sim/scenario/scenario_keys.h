@@ -276,7 +276,7 @@ void visit_keys(Keys& keys, Fault& fault) {
     visit_keys(keys, fault.wifi);
   } else if (fault.kind == kWanDegrade) {
     visit_wan_keys(keys, fault.wan);
-    keys.visit_number("max_packet_bytes", fault.wan.max_packet_bytes, 1, 65'535);
+    keys.visit_number("max_packet_bytes", fault.wan.max_packet_bytes, 0, 65'535);
   } else if (fault.kind == kBrainPreempt) {
     keys.require_key("notice_s").visit_number("notice_s", fault.notice, 0, kMaxSeconds);
   } else if (fault.kind == kLoadChange) {

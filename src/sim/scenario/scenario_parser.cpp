@@ -161,11 +161,8 @@ void read_zones(const TomlTable& root, Scenario& scenario) {
     if (zone.is_autoscaled() && !zone.is_ephemeral) {
       table.report_error("max_brains", "needs is_ephemeral = true");
     }
-    // Further brains can fill the other racks of an ephemeral zone.
     if (!zone.is_ephemeral && zone.brain_count == 0) {
       table.report_error("brains", "0 needs is_ephemeral = true");
-    } else if (!zone.is_ephemeral) {
-      apply_limit(table, "racks", zone.rack_count, "brains", zone.brain_count);
     }
     brains.count += zone.brain_count;
     brains.rack_count += zone.rack_count;
