@@ -14,6 +14,15 @@ namespace {
 // Above the EventOrigin::source of every BrainShard and RobotShard.
 constexpr std::uint32_t kFirstLedgerSource = 1U << 24;
 
+// Keeps the first of the elements with equal keys.
+void remove_duplicates(auto& field, const auto& get_key) {
+  std::set<decltype(get_key(field.Get(0)))> keys;
+  field.erase(
+      std::remove_if(field.begin(), field.end(),
+                     [&](const auto& element) { return !keys.insert(get_key(element)).second; }),
+      field.end());
+}
+
 }  // namespace
 
 LedgerShard::LedgerShard(VirtualContext& context, HistoryWriter& history)
@@ -146,6 +155,10 @@ void LedgerShard::share_records(SiteId site_id) {
   for (Machine& machine : machines_) {
     merge_recovery_record(machine.recovery_records[site_id], record);
   }
+  // Each machine holds what was shared earlier. A file that is copied twice exists once.
+  remove_duplicates(*record.mutable_robot_ids(), [](std::uint32_t robot_id) { return robot_id; });
+  remove_duplicates(*record.mutable_resolutions(),
+                    [](const auto& resolution) { return resolution.SerializeAsString(); });
   for (Machine& machine : machines_) {
     machine.recovery_records[site_id] = record;
   }
