@@ -140,7 +140,8 @@ proto::SubmitResult submit_task(TaskTransaction& transaction, proto::Task&& task
       result.set_error_message(fmt::format(
           "task id={} exists, and a recovery may have erased a purge by release 0.3.0 or 0.4.0 "
           "that released its id; submit it again after every robot has reported. If it is still "
-          "refused, use another id only if the submitted task is a later one that has not run",
+          "refused, a pick or a doubt of this id can be that of the submitted task: use another id "
+ "only for a later task that has not run",
           task.id()));
     } else if (has_same_content(*existing, task) || accepts_any_content(transaction, *existing)) {
       if (existing->lacks_content() && transaction.tasks.find_task(task.id())) {

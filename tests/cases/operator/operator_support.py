@@ -13,8 +13,8 @@ ISOLATED_ID = 2
 class PartitionedCluster(Cluster):
     """Three brains. The peer connections to and from ISOLATED_ID pass through proxies."""
 
-    def __init__(self):
-        super().__init__(3)
+    def __init__(self, **options):
+        super().__init__(3, **options)
         self.proxy_base_port = reserve_ports()
         self.end_partition()
 
