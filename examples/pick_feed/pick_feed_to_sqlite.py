@@ -1,8 +1,9 @@
 #!/usr/bin/python3
-"""Copies a site's pick feed into SQLite, each pick exactly once, until it is stopped.
+"""Copies a site's pick feed into SQLite, each task exactly once, until it is stopped.
 
 A page of picks and the cursor after it are stored in one transaction. Wherever this program
-crashes, the next run continues from the last stored page. The token is read from FLEETBRAIN_TOKEN.
+crashes, the next run continues from the last stored page. A pick that a recovery repeats is
+skipped by its task id. The token is read from FLEETBRAIN_TOKEN.
 """
 
 import argparse
@@ -16,7 +17,13 @@ SCHEMA = """
 CREATE TABLE IF NOT EXISTS picks (
     site TEXT NOT NULL, cursor TEXT NOT NULL, task_id TEXT NOT NULL, robot INTEGER,
     saved_at TEXT NOT NULL);
+CREATE INDEX IF NOT EXISTS picks_by_task ON picks (site, task_id);
 CREATE TABLE IF NOT EXISTS cursors (site TEXT PRIMARY KEY, cursor TEXT NOT NULL);
+"""
+# A unique index would fail on a table that an earlier release has given a repeat.
+INSERT_NEW_PICK = """
+INSERT INTO picks SELECT ?1, ?2, ?3, ?4, ?5
+WHERE NOT EXISTS (SELECT 1 FROM picks WHERE site = ?1 AND task_id = ?3)
 """
 
 
@@ -33,7 +40,7 @@ def store_page(database: sqlite3.Connection, site: str, cursor: str, page: PickP
         update = database.execute("UPDATE cursors SET cursor = ? WHERE site = ? AND cursor = ?",
                                   (page.next, site, cursor))
         if update.rowcount == 1:
-            database.executemany("INSERT INTO picks VALUES (?, ?, ?, ?, ?)", [
+            database.executemany(INSERT_NEW_PICK, [
                 (site, pick.cursor, pick.task_id, pick.robot, pick.saved_at.isoformat())
                 for pick in page.picks])
 

@@ -15,6 +15,7 @@ from typing import Any, Literal, TypeVar
 from urllib.parse import quote, urlencode
 
 from fleetbrain._connection import create_connection, open_connection
+from fleetbrain._recent_picks import RecentPicks
 from fleetbrain._responses import is_unsupported_request, read_detail
 
 TaskState = Literal["queued", "assigned", "started", "in_doubt", "picked", "failed", "cancelled"]
@@ -142,6 +143,7 @@ class Event:
     resolution: Resolution | None
     reason: str | None
     result: Any
+    possible_repeat: bool = False
 
 
 @dataclass(frozen=True)
@@ -159,6 +161,8 @@ class Pick:
     attempt: int
     resolved_by_operator: bool
     saved_at: datetime
+    # A recovery has saved the pick again, and this cursor can have passed it before.
+    possible_repeat: bool = False
 
 
 @dataclass(frozen=True)
@@ -344,10 +348,12 @@ class Client:
         return PickPage([_parse_record(Pick, pick) for pick in page["picks"]], page["next"])
 
     def follow_picks(self, after: str = "0") -> Iterator[Pick]:
-        """Yields every pick after the cursor `after`, without end."""
+        """Yields every pick after `after`, without end, but no repeat of its last million."""
+        recent_picks = RecentPicks()
         while True:
             page = self.read_picks(after, wait_s=30)
-            yield from page.picks
+            yield from (pick for pick in page.picks
+                        if recent_picks.try_add_pick(pick.task_id, pick.possible_repeat))
             after = page.next
 
     def read_events(self, after: str = "0", *, limit: int = 1000, wait_s: float = 0) -> EventPage:
@@ -356,10 +362,12 @@ class Client:
         return EventPage([_parse_record(Event, event) for event in page["events"]], page["next"])
 
     def follow_events(self, after: str = "0") -> Iterator[Event]:
-        """Yields every event after the cursor `after`, without end."""
+        """Like follow_picks, for every event."""
+        recent_picks = RecentPicks()
         while True:
             page = self.read_events(after, wait_s=30)
-            yield from page.events
+            yield from (event for event in page.events if event.type != "picked" or
+                        recent_picks.try_add_pick(event.task_id, event.possible_repeat))
             after = page.next
 
     def get_counts(self, first_day: date | None = None, last_day: date | None = None, *,

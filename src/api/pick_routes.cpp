@@ -110,8 +110,11 @@ HttpResponse render_pick_page(const proto::PickPage& page) {
         .add_number_or_null("robot", pick.has_robot_id(), pick.robot_id())
         .add_number("attempt", pick.attempt())
         .add_boolean("resolved_by_operator", pick.is_resolved_by_operator())
-        .add_time("saved_at", pick.save_time_ms())
-        .end_object();
+        .add_time("saved_at", pick.save_time_ms());
+    if (pick.is_possible_repeat()) {
+      writer.add_boolean("possible_repeat", true);
+    }
+    writer.end_object();
   }
   writer.end_array().add_string("next", format_cursor(page.next())).end_object();
   return make_json_response(200, writer.finish_text());

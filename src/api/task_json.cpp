@@ -372,6 +372,9 @@ void write_event(JsonWriter& writer, const proto::TaskEvent& event, std::string_
       .add_string_or_null("group", event.group())
       .add_string_or_null("alarm", get_enum_name(kAlarmNames, event.alarm()));
   write_attempt_fields(writer, event.attempt());
+  if (event.is_possible_repeat()) {
+    writer.add_boolean("possible_repeat", true);
+  }
   writer.end_object();
 }
 

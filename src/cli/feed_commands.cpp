@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <deque>
+
 #include "cli/api_client.h"
 #include "cli/command.h"
 #include "support/common/check.h"
@@ -8,6 +10,7 @@ namespace fleetbrain {
 namespace {
 
 constexpr std::size_t kPickPageSize = 1000;
+constexpr std::size_t kRememberedPickCount = 1'000'000;
 constexpr std::chrono::seconds kFollowWaitTime = 30s;
 
 struct FeedArguments {
@@ -18,24 +21,45 @@ struct FeedArguments {
   bool is_following = false;
 };
 
+const char* get_repeat_note(const Json& entry) {
+  return entry.value("possible_repeat", false) ? "  possible_repeat" : "";
+}
+
 // The feed is printed as it is read, so the columns have fixed widths.
 void print_pick(const Json& pick) {
-  fmt::print("{:<12}  {:<24}  {:<6}  {:<7}  {}\n", format_cell(pick.at("cursor")),
+  fmt::print("{:<32}  {:<24}  {:<6}  {:<7}  {}{}\n", format_cell(pick.at("cursor")),
              format_cell(pick.at("saved_at")), format_cell(pick.at("robot")),
-             format_cell(pick.at("attempt")), format_cell(pick.at("task_id")));
+             format_cell(pick.at("attempt")), format_cell(pick.at("task_id")),
+             get_repeat_note(pick));
 }
 
 void print_event(const Json& event) {
-  std::string causes;
+  std::string causes = get_repeat_note(event);
   for (const char* key : {"failure_reason", "doubt_reason", "alarm", "reason", "result"}) {
     if (const Json cause = event.value(key, Json()); !cause.is_null()) {
       causes += "  " + format_cell(cause);
     }
   }
-  fmt::print("{:<18}  {:<24}  {:<15}  {:<6}  {:<7}  {}{}\n", format_cell(event.at("cursor")),
+  fmt::print("{:<40}  {:<24}  {:<15}  {:<6}  {:<7}  {}{}\n", format_cell(event.at("cursor")),
              format_cell(event.at("time")), format_cell(event.at("type")),
              format_cell(event.at("robot")), format_cell(event.at("attempt")),
              format_cell(event.at("task_id")), causes);
+}
+
+// Returns false for a possible repeat of a pick whose task is in `task_hashes`.
+bool try_remember_entry(const Json& entry, std::deque<std::size_t>& task_hashes) {
+  if (entry.value("type", "picked") != "picked") {
+    return true;
+  }
+  const std::size_t hash = std::hash<std::string>{}(entry.at("task_id"));
+  if (entry.value("possible_repeat", false) && std::ranges::count(task_hashes, hash) > 0) {
+    return false;
+  }
+  if (task_hashes.size() == kRememberedPickCount) {
+    task_hashes.pop_front();
+  }
+  task_hashes.push_back(hash);
+  return true;
 }
 
 Result<> print_feed(const GlobalOptions& options, FeedArguments arguments) {
@@ -45,6 +69,7 @@ Result<> print_feed(const GlobalOptions& options, FeedArguments arguments) {
   // The first request turns `end` into a cursor at once. Retrying a long poll for `end` would skip
   // the entries saved in between.
   std::chrono::seconds wait_time = 0s;
+  std::deque<std::size_t> task_hashes;
   for (bool needs_heading = !options.is_json; arguments.limit > 0;) {
     const auto page = client->get_json(
         make_target(get_site_path(arguments.site) + "/" + arguments.feed,
@@ -64,7 +89,10 @@ Result<> print_feed(const GlobalOptions& options, FeedArguments arguments) {
     }
     const Json& entries = page->at(arguments.feed);
     for (const Json& entry : entries) {
-      options.is_json ? fmt::print("{}\n", format_json(entry)) : print_entry(entry);
+      if (try_remember_entry(entry, task_hashes)) {
+        options.is_json ? fmt::print("{}\n", format_json(entry)) : print_entry(entry);
+        --arguments.limit;
+      }
     }
     flush_output();
     if (entries.empty() && !arguments.is_following) {
@@ -72,7 +100,6 @@ Result<> print_feed(const GlobalOptions& options, FeedArguments arguments) {
     }
     arguments.cursor = page->at("next");
     wait_time = arguments.is_following ? kFollowWaitTime : 0s;
-    arguments.limit -= entries.size();
   }
   return {};
 }

@@ -37,8 +37,9 @@ TEST_F(TaskRoutesTest, RendersATaskAndItsPick) {
                     "assigned_at": "2027-01-08T00:00:01.250Z",
                     "ended_at": "2027-01-08T00:00:01.250Z"}],
       "submitted_at": "2027-01-08T00:00:00.000Z", "updated_at": "2027-01-08T00:00:01.250Z"})"));
-  EXPECT_EQ(get_json(kSitePath + "/picks"), json::parse(R"({"next": "0-1", "picks": [{
-      "sequence": 1, "cursor": "0-1", "task_id": "a/\"é +", "robot": 1, "attempt": 1,
+  EXPECT_EQ(get_json(kSitePath + "/picks"), json::parse(R"({
+      "next": "0-1.4095-112842538936309", "picks": [{
+      "sequence": 1, "cursor": "0-1.4095-112842538936309", "task_id": "a/\"é +", "robot": 1, "attempt": 1,
       "resolved_by_operator": false, "saved_at": "2027-01-08T00:00:01.250Z"}]})"));
   EXPECT_EQ(get_json(kSitePath + "/counts?from=2027-01-08&to=2027-01-08"), json::parse(R"({"days":
       [{"day": "2027-01-08", "submitted": 1, "picked": 1, "failed": 0, "cancelled": 0}]})"));
@@ -111,8 +112,8 @@ TEST_F(TaskRoutesTest, FeedPagesWithoutAGap) {
     EXPECT_EQ(page["picks"].size(), expected_size);
     cursor = page["next"];
   }
-  EXPECT_EQ(cursor, "0-5");
-  EXPECT_EQ(get_json(kSitePath + "/picks?after=end")["next"], "0-5");
+  EXPECT_EQ(cursor, "0-5.4095-23207952171946");
+  EXPECT_EQ(get_json(kSitePath + "/picks?after=end")["next"], "0-5.4095-23207952171946");
 }
 
 TEST_F(TaskRoutesTest, LongPollEndsAfterItsClientHasClosed) {
@@ -136,7 +137,8 @@ TEST_F(TaskRoutesTest, LongPollEndsWithThePickOrTheWait) {
   site.advance_time(1900ms);
   EXPECT_FALSE(short_poll->has_value());
   site.advance_time(100ms);
-  EXPECT_EQ(parse_response(short_poll->value(), 200), json::parse(R"({"picks":[],"next":"0-1"})"));
+  EXPECT_EQ(parse_response(short_poll->value(), 200),
+            json::parse(R"({"picks":[],"next":"0-1.4095-7740410958059"})"));
   site.advance_time(10100ms);
   EXPECT_FALSE(long_poll->has_value());
   robot.pick_task();

@@ -97,7 +97,8 @@ Result<> FeedReader::check_unread_pick(const proto::FeedCursor& cursor, RobotId 
   for (const proto::FeedCursor& erased_cursor : cursor.erased_cursors()) {
     const std::uint32_t generation = erased_cursor.generation();
     const proto::RobotReport& report = robots_.get_robot(robot_id).report();
-    if (generation > cursor.generation() && !history_.has_generation(generation) &&
+    if (is_feed_position(erased_cursor) && generation > cursor.generation() &&
+        !history_.has_generation(generation) &&
         (report.generation() < generation ||
          report.defect() == proto::UnreportedRobot::REASON_INCOMPLETE_JOURNAL)) {
       return Error{fmt::format(

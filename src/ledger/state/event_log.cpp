@@ -34,6 +34,7 @@ proto::TaskEvent make_pick_event(const proto::Pick& pick) {
   event.set_task_id(pick.task_id());
   event.set_group(pick.group());
   event.set_time_ms(pick.save_time_ms());
+  event.set_is_possible_repeat(pick.is_possible_repeat());
   proto::AttemptRecord& attempt = *event.mutable_attempt();
   attempt.set_attempt(pick.attempt());
   *attempt.mutable_details() = pick.details();

@@ -27,6 +27,31 @@ bool has_read_pick(const proto::FeedCursor& consumer, const proto::Pick& pick) {
          });
 }
 
+// Whether the consumer has read picks of an erased history in which `pick` has no known position.
+bool may_have_read_pick(const proto::FeedCursor& consumer, const proto::Pick& pick) {
+  return std::ranges::any_of(consumer.erased_cursors(), [&](const proto::FeedCursor& erased) {
+    const auto is_known_position = [&](const proto::FeedCursor& position) {
+      return position.generation() == erased.generation() && position.sequence() != 0;
+    };
+    // The resolution of a restored task has no robot, and stands for any earlier attempt.
+    return is_feed_position(erased) && !is_known_position(pick.cursor()) &&
+           std::ranges::none_of(pick.erased_cursors(), is_known_position) &&
+           (!pick.has_robot_id() ||
+            kAttemptSeries.get_generation(pick.attempt()) <= erased.generation());
+  });
+}
+
+// Two ids have the same value with a probability of 2^-48.
+std::uint64_t hash_task_id(const proto::Pick& pick) {
+  return hash_stored_text(pick.task_id()) >> 16;
+}
+
+bool has_read_task(const proto::FeedCursor& consumer, const proto::Pick& pick) {
+  return std::ranges::any_of(consumer.erased_cursors(), [&](const proto::FeedCursor& entry) {
+    return entry.generation() == kErasedTaskMarker && entry.sequence() == hash_task_id(pick);
+  });
+}
+
 // Returns the consumer's last position in each generation of its history, newest first.
 std::vector<proto::FeedCursor> list_read_positions(const proto::FeedCursor& cursor) {
   std::vector<proto::FeedCursor> positions(1);
@@ -99,21 +124,31 @@ Result<proto::PickPage> SiteHistory::read_picks(const proto::ReadPicksRequest& r
   }
   // Every later cursor of the consumer records which erased picks it has read.
   proto::FeedCursor consumer;
-  *consumer.mutable_erased_cursors() = request.after().erased_cursors();
+  for (proto::FeedCursor entry : request.after().erased_cursors()) {
+    if (entry.generation() == kLastTaskMarker && request.after().sequence() > common_sequence) {
+      entry.set_generation(kErasedTaskMarker);
+    }
+    if (entry.generation() != kLastTaskMarker) {
+      *consumer.add_erased_cursors() = std::move(entry);
+    }
+  }
   for (proto::FeedCursor& read_position : list_read_positions(request.after())) {
     if (read_position.sequence() > common_sequence) {
       *consumer.add_erased_cursors() = std::move(read_position);
     }
   }
-  (*page.mutable_next() = make_cursor(last_sequence)).MergeFrom(consumer);
+  *page.mutable_next() = make_consumer_cursor(consumer, last_sequence,
+                                              find_pick(last_sequence).value_or(proto::Pick{}));
   page.set_has_more(last_sequence < get_feed_end());
   if (last_sequence > *position) {
     store_.scan_range(
         make_key(KeyPrefix::kPick, *position + 1), make_key(KeyPrefix::kPick, last_sequence + 1),
         [&](std::string_view key, std::string_view value) {
           auto pick = parse_state_record<proto::Pick>(value);
-          (*pick.mutable_cursor() = make_cursor(get_key_number(key))).MergeFrom(consumer);
-          if (!has_read_pick(consumer, pick)) {
+          *pick.mutable_cursor() = make_consumer_cursor(consumer, get_key_number(key), pick);
+          pick.set_is_possible_repeat(may_have_read_pick(consumer, pick));
+          if (!has_read_pick(consumer, pick) &&
+              !(pick.is_possible_repeat() && has_read_task(consumer, pick))) {
             *page.add_picks() = std::move(pick);
           }
           return true;
@@ -310,6 +345,20 @@ proto::FeedCursor SiteHistory::make_cursor(std::uint64_t sequence) const {
       cursor.set_generation(start.generation());
       *cursor.add_generation_starts() = start;
     }
+  }
+  return cursor;
+}
+
+proto::FeedCursor SiteHistory::make_consumer_cursor(const proto::FeedCursor& consumer,
+                                                    std::uint64_t sequence,
+                                                    const proto::Pick& pick) const {
+  proto::FeedCursor cursor = make_cursor(sequence);
+  cursor.MergeFrom(consumer);
+  if (record_.has_first_hashed_sequence() && sequence >= record_.first_hashed_sequence() &&
+      !pick.task_id().empty()) {
+    proto::FeedCursor& entry = *cursor.add_erased_cursors();
+    entry.set_generation(kLastTaskMarker);
+    entry.set_sequence(hash_task_id(pick));
   }
   return cursor;
 }

@@ -3,11 +3,21 @@
 #include <cstdint>
 
 #include "fleetbrain/result.h"
+#include "ledger/numbering/generation.h"
 #include "ledger/released_ids/clock_history.h"
 #include "ledger/state/site_host.h"
 #include "proto/site_state.pb.h"
 
 namespace fleetbrain {
+
+// Entries of FeedCursor.erased_cursors whose sequence is the hash of a task id. Brains of 0.4.0
+// forward this form, and no site has had that many counted generations.
+inline constexpr std::uint32_t kLastTaskMarker = kMaxCountedGeneration;  // Of the cursor's pick.
+inline constexpr std::uint32_t kErasedTaskMarker = kLastTaskMarker - 1;  // Of an erased one.
+
+inline bool is_feed_position(const proto::FeedCursor& entry) {
+  return entry.generation() != kLastTaskMarker && entry.generation() != kErasedTaskMarker;
+}
 
 void add_erased_cursors(const proto::Outcome& report, proto::Pick& pick);
 
@@ -71,6 +81,10 @@ class SiteHistory {
   void flush_record();
 
  private:
+  // The cursor of a consumer that has read `pick`, which has `sequence`.
+  [[nodiscard]] proto::FeedCursor make_consumer_cursor(const proto::FeedCursor& consumer,
+                                                       std::uint64_t sequence,
+                                                       const proto::Pick& pick) const;
   [[nodiscard]] Result<std::uint64_t> find_position(const proto::FeedCursor& cursor) const;
   // Whether the consumer has read, before a restore, all purged picks after `position`.
   [[nodiscard]] bool has_read_purged_picks(const proto::FeedCursor& cursor,

@@ -119,6 +119,7 @@ CommandResult SiteState::apply_command(std::string_view bytes) {
     site.set_format_version(command.format_version());
     if (command.format_version() >= kLedgerVersion5) {
       site.clear_resume_expired_before_ms();  // It is an estimate by a clock.
+      site.set_first_hashed_sequence(site.pick_count() + 1);
     }
   }
   if (command.permit_duration_ns() != 0 &&

@@ -141,7 +141,7 @@ proto::SubmitResult submit_task(TaskTransaction& transaction, proto::Task&& task
           "task id={} exists, and a recovery may have erased a purge by release 0.3.0 or 0.4.0 "
           "that released its id; submit it again after every robot has reported. If it is still "
           "refused, a pick or a doubt of this id can be that of the submitted task: use another id "
- "only for a later task that has not run",
+          "only for a later task that has not run",
           task.id()));
     } else if (has_same_content(*existing, task) || accepts_any_content(transaction, *existing)) {
       if (existing->lacks_content() && transaction.tasks.find_task(task.id())) {

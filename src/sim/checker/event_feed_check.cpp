@@ -83,7 +83,13 @@ void check_event_feed(const RunContext& context, std::uint32_t site, SiteEvents&
     return;
   }
   for (const auto& [task_id, task] : events.tasks) {
-    if (auto defect = task.submits.empty()
+    // The state of a purged task is that of its purge, which a reset can have erased with the
+    // event.
+    const bool is_erased =
+        task.is_state_inferred && std::ranges::none_of(task.purges, [&](const PurgeEvent& purge) {
+          return is_retained(events.resets, get_interval(purge), kEndOfTime);
+        });
+    if (auto defect = task.submits.empty() || is_erased
                           ? std::nullopt
                           : find_event_defect(task, task_types[task_id], !events.resets.empty())) {
       report_violation(events.event_pages.back().time, task_id, std::move(*defect));

@@ -130,11 +130,14 @@ class TaskCheck {
   }
 
   void check_feed_records() {
+    // The consumer skips only what the feed marks, so it must get each physical pick once.
+    const bool has_run_twice = place_count_ > 1;
     for (const FeedRecord& record : task_.feed_records) {
       const FeedEntry& entry = record.entry;
       const FeedRecord* earlier = std::find_if(
           std::as_const(task_.feed_records).data(), &record, [&](const FeedRecord& other) {
             return (other.is_final && record.is_final) ||
+                   (other.is_consumed && record.is_consumed && !has_run_twice) ||
                    (is_retained(resets_, other.first_read, record.first_read.end) &&
                     !is_brought_back(other, record));
           });

@@ -30,26 +30,6 @@ bool requires_rereading(const ApiReply& reply) {
          reply.body.value("detail", "").find("read again from after=0") != std::string::npos;
 }
 
-// An operator's resolution has no robot, and a higher attempt than the pick that it stands for.
-bool stands_for_pick(const FeedEntry& resolution, const FeedEntry& pick) {
-  return resolution.robot_id == UINT32_MAX && resolution.attempt > pick.attempt;
-}
-
-// Removes the one of `processed_picks` that is the same pick as `entry`, if any.
-bool take_same_pick(std::vector<FeedEntry>& processed_picks, const FeedEntry& entry) {
-  auto pick = std::ranges::find(processed_picks, entry.attempt, &FeedEntry::attempt);
-  if (pick == processed_picks.end()) {
-    pick = std::ranges::find_if(processed_picks, [&](const FeedEntry& other) {
-      return stands_for_pick(other, entry) || stands_for_pick(entry, other);
-    });
-  }
-  if (pick == processed_picks.end()) {
-    return false;
-  }
-  processed_picks.erase(pick);
-  return true;
-}
-
 }  // namespace
 
 TaskState parse_task_state(const nlohmann::json& task) {
@@ -129,7 +109,7 @@ void LedgerReader::poll_feed(Duration now) {
       record_feed_page(reply, polled_feed_, /*is_final=*/false);
     } else if (requires_rereading(reply)) {
       polled_feed_ = {kFeedStart};
-      skipped_picks_ = processed_picks_;
+      is_rereading_feed_ = true;
     }
     next_poll_time_ = reply.request_time + kPollInterval;
   });
@@ -255,27 +235,25 @@ std::size_t LedgerReader::record_feed_page(const ApiReply& reply, FeedCursor& cu
   if (is_final || pick_count == 0) {
     history_.record_event(page);
   } else {
-    record_processed_picks(std::move(page));
+    record_processed_picks(std::move(page), reply.body.at("picks"));
   }
   return pick_count;
 }
 
-void LedgerReader::record_processed_picks(FeedPageEvent page) {
+void LedgerReader::record_processed_picks(FeedPageEvent page, const nlohmann::json& picks) {
   const auto record_entries = [&] {
     if (!page.entries.empty()) {
       history_.record_event(page);
       page.entries.clear();
     }
   };
+  auto pick = picks.begin();
   for (FeedEntry& entry : std::exchange(page.entries, {})) {
-    if (const auto picks = skipped_picks_.find(entry.task_id);
-        picks != skipped_picks_.end() && take_same_pick(picks->second, entry)) {
+    const bool may_be_repeat = (pick++)->contains("possible_repeat") || is_rereading_feed_;
+    if (has_resets_ && !processed_task_ids_.insert(entry.task_id).second && may_be_repeat) {
       record_entries();
       page.after_position = entry.position;
       continue;
-    }
-    if (has_resets_) {
-      processed_picks_[entry.task_id].push_back(entry);
     }
     page.entries.push_back(std::move(entry));
   }

@@ -55,8 +55,9 @@ class LedgerReader {
   void record_task_page(const ApiReply& reply);
   // Advances `cursor`, and returns the number of picks on the page.
   std::size_t record_feed_page(const ApiReply& reply, FeedCursor& cursor, bool is_final);
-  // Records each run of the entries that are not in skipped_picks_ as a page.
-  void record_processed_picks(FeedPageEvent page);
+  // Records each run of the entries that the consumer does not skip as a page. `picks` is their
+  // JSON.
+  void record_processed_picks(FeedPageEvent page, const nlohmann::json& picks);
   // Advances event_cursor_, and returns the number of events on the page.
   std::size_t record_event_page(const ApiReply& reply);
   void record_task(const ApiReply& reply, std::string task_id, TaskState state, bool is_final);
@@ -75,9 +76,8 @@ class LedgerReader {
   bool follows_events_;
   bool records_alarms_;
   bool has_resets_;
-  // By task id. The second is a copy of the first when the consumer starts again.
-  std::map<std::string, std::vector<FeedEntry>> processed_picks_;
-  std::map<std::string, std::vector<FeedEntry>> skipped_picks_;
+  std::unordered_set<std::string> processed_task_ids_;
+  bool is_rereading_feed_ = false;  // The ledger has refused a cursor.
   std::string event_cursor_ = polled_feed_.text;
   Duration next_event_poll_time_ = Duration::max();
   std::unordered_set<std::string> listed_task_ids_;
