@@ -8,8 +8,8 @@ A cursor says up to which position of the lost history its consumer has read. A 
 stored only if its whole generation had been discarded. It now always is, so consumers that have not yet read the resolution skip it.
 Test: `PurgedOutcomeTest.LateReportHidesAResolvedPickFromAConsumerThatHasReadIt`.
 
-**The rest.** If the arm never got the acknowledgement, or has not reported, the position exists only in the lost log. The ledger cannot tell
-whether the consumer has read the pick, and skipping it can lose it. The consumer holds the evidence: the `task_id`. `sequence` counts the picks of
+**The rest.** If the arm never got the acknowledgement, or has not reported, the position exists only in the lost log. Unless it is the cursor's own
+pick, the ledger cannot tell whether the consumer has read it, and [marks it](../bugs/0.5.0/bug_restore_repeats_pick_in_feed.md). `sequence` counts the picks of
 the current history, so it must repeat when that history has fewer; cursors do not.
 
 ## 2.12: events

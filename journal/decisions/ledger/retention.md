@@ -10,7 +10,7 @@ what refuses a repeated id, so deleting one gives up part of P3.
 | Option | Verdict |
 |---|---|
 | Each replica writes an archive file and purges on a timer | Not built. A replica that catches up from a snapshot lacks those tasks, and no file is known to be complete |
-| Keep a hash of each purged id | Not built. The store still grows without bound, and ids are a large part of a record |
+| Keep a hash of each purged id | [Added in 0.5.0](permanent_ids.md). Rejected at first: the store still grows without bound, and ids are a large part of a record |
 | The CLI saves the tasks, reads the file back and purges by id | Chosen. It is scheduled like a backup, and nothing is deleted that no file holds |
 
 The state machine checks the age again, so no client can shorten the window. A purge by key range and cutoff would need

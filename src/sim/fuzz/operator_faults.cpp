@@ -89,7 +89,8 @@ void draw_revocation(ScenarioDraft& draft) {
   }
 }
 
-// An outdated brain cannot join or restore a ledger of a newer version, so each one is upgraded.
+}  // namespace
+
 void complete_upgrades(Scenario& scenario) {
   for (std::uint32_t brain = 0; brain < scenario.virtual_time.outdated_brain_count; ++brain) {
     if (std::ranges::none_of(scenario.faults, [&](const Fault& fault) {
@@ -104,8 +105,6 @@ void complete_upgrades(Scenario& scenario) {
     }
   }
 }
-
-}  // namespace
 
 void draw_operator_faults(ScenarioDraft& draft) {
   // These seeds keep the long periods with a quorum in which P4 is checked most strictly.

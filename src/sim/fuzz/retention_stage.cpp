@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sim/fuzz/operator_faults.h"
 #include "sim/world/fault_plan.h"
 
 namespace fleetbrain::sim {
@@ -125,6 +126,7 @@ void draw_retention(ScenarioDraft& draft) {
   if (!plan_fault_robots(scenario)) {
     scenario.faults = unshifted_faults;
   }
+  complete_upgrades(scenario);
 }
 
 }  // namespace fleetbrain::sim

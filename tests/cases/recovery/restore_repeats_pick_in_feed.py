@@ -28,7 +28,7 @@ WAITING_ARM = """
 FOLLOWER = """
 import json, sys
 from fleetbrain.client import Client
-for pick in Client(sys.argv[3:], sys.argv[1], sys.argv[2], timeout_s=100).follow_picks():
+for pick in Client(sys.argv[3:], sys.argv[1], sys.argv[2]).follow_picks():
     print(json.dumps({"task_id": pick.task_id}), flush=True)
 """
 
