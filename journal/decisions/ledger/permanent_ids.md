@@ -50,7 +50,7 @@ A slow clock can still move its own tasks to the archive early. The checker's te
 
 ## What could not be deleted
 
-The plan was to delete about 1,500 lines. The state machine's share, about 750, moved to `src/ledger/released_ids/` instead:
+The plan was to delete about 1,500 lines. The state machine's share, about 700, moved to `src/ledger/released_ids/` instead:
 
 - During a rolling upgrade a leader of 0.4.0 can commit any version 4 command, and a crashed 0.4.0 store has some in its log. Each rule
   changes what such a command stores. That includes `ClockHistory`, which decides whether a purge applies.
