@@ -975,6 +975,9 @@ components:
         attempt: {$ref: "#/components/schemas/Count"}
         resolved_by_operator: {type: boolean}
         saved_at: {$ref: "#/components/schemas/Time"}
+        possible_repeat: &possible_repeat
+          const: true
+          description: The cursor can have passed this pick before a recovery. Otherwise absent.
     PickPage:
       type: object
       required: [picks, next]
@@ -1002,6 +1005,7 @@ components:
         resolution: *resolution
         reason: *reason
         result: *result
+        possible_repeat: *possible_repeat
     EventPage:
       type: object
       required: [events, next]
