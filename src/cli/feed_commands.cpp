@@ -51,7 +51,7 @@ bool try_remember_entry(const Json& entry, std::deque<std::size_t>& task_hashes)
   if (entry.value("type", "picked") != "picked") {
     return true;
   }
-  const std::size_t hash = std::hash<std::string>{}(entry.at("task_id"));
+  const std::size_t hash = std::hash<std::string>{}(entry.value("task_id", ""));
   if (entry.value("possible_repeat", false) && std::ranges::count(task_hashes, hash) > 0) {
     return false;
   }

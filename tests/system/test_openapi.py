@@ -121,7 +121,7 @@ def test_response_schemas_require_each_field_that_is_always_present() -> None:
     contents = [response["content"] for operation in OPERATIONS.values()
                 for response in operation["responses"].values()]
     assert list_optional_fields(contents) == {"link", "timeline", "unassignable_reason",
-                                              "approximate"}
+                                              "approximate", "possible_repeat"}
 
 
 def call_task_operations(client: CheckedClient) -> None:

@@ -5,7 +5,6 @@ namespace fleetbrain {
 namespace {
 
 using testing::HasSubstr;
-using testing::Property;
 
 TEST_F(ReleasedIdTest, ErasedPickOfAReusedIdIsCountedOnce) {
   const Outcome first_pick = pick_task("a");
