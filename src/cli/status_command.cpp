@@ -167,7 +167,7 @@ void print_zones(const Json& sites) {
   for (const Json& site : sites) {
     const Json zones = site.value("zones", Json::array());
     for (Json zone : zones) {
-      if (zones.size() > 1 || zone.at("name") != "") {
+      if (zones.size() > 1 || !zone.at("name").get<std::string>().empty()) {
         zone["site"] = site.at("site");
         zone["zone"] = zone.at("name");
         rows.push_back(std::move(zone));

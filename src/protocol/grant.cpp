@@ -33,8 +33,7 @@ proto::Grant GrantAuthority::issue_grant(SiteId site_id, RobotId robot_id, BootC
   grant.set_boot_count(boot_count.value);
   grant.set_epoch(epoch.value);
   grant.set_brain_id(brain_id.value);
-  grant.set_brain_address(brain_endpoint.address.data(), brain_endpoint.address.size());
-  grant.set_brain_port(brain_endpoint.port);
+  set_brain_endpoint(brain_endpoint, grant);
   grant.set_mac(compute_mac(key_, site_id, robot_id, grant).data(), crypto_verify_16_BYTES);
   return grant;
 }
@@ -55,6 +54,11 @@ std::uint32_t GrantAuthority::compute_fingerprint(const Endpoint& brain_endpoint
   std::uint32_t fingerprint = 0;
   std::memcpy(&fingerprint, derive_key(key_, "lease", content).data(), sizeof(fingerprint));
   return fingerprint;
+}
+
+void set_brain_endpoint(const Endpoint& endpoint, proto::Grant& grant) {
+  grant.set_brain_address(endpoint.address.data(), endpoint.address.size());
+  grant.set_brain_port(endpoint.port);
 }
 
 std::optional<Endpoint> get_brain_endpoint(const proto::Grant& grant) {

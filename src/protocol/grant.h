@@ -26,6 +26,7 @@ class GrantAuthority {
   std::optional<SecretKey> secondary_key_;
 };
 
+void set_brain_endpoint(const Endpoint& endpoint, proto::Grant& grant);
 // Returns std::nullopt if the grant's address or port is malformed.
 std::optional<Endpoint> get_brain_endpoint(const proto::Grant& grant);
 

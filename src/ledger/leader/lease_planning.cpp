@@ -193,6 +193,12 @@ void add_grants(const LeaderContext& context, RobotId robot_id, proto::BootReply
 void add_grants(const LeaderContext& context, RobotId robot_id, const proto::SyncRequest& sync,
                 proto::SyncReply& reply) {
   add_missing_grants(context, robot_id, get_active_epoch(sync), sync.standby_epoch(), reply);
+  // Its seeds and both of its brains can be in the home zone, and all be unreachable at once.
+  constexpr std::uint64_t kRemoteSeedSyncCount = 4;
+  if (const BrainConfig* brain = context.placement.find_remote_brain(robot_id);
+      brain != nullptr && sync.sync_id() % kRemoteSeedSyncCount == 1) {
+    set_brain_endpoint(brain->robot_endpoint, *reply.mutable_remote_seed());
+  }
 }
 
 }  // namespace fleetbrain

@@ -431,6 +431,13 @@ BrainView* Placement::find_owner(BrainTime now, RobotId robot_id) {
   return implementation_->find_owner(now, robot_id);
 }
 
+const BrainConfig* Placement::find_remote_brain(RobotId robot_id) const {
+  const std::vector<BrainId>& brain_ids = implementation_->get_pool().get_remote_brain_ids();
+  return brain_ids.empty()
+             ? nullptr
+             : get_directory().find_brain(brain_ids[robot_id.value % brain_ids.size()]);
+}
+
 const BrainDirectory& Placement::get_directory() const {
   return implementation_->get_pool().get_directory();
 }

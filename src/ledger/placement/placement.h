@@ -69,6 +69,8 @@ class Placement {
                                      const FailureReport& failure_report);
   // nullptr if the robot has no owner. Valid until the next call of another method.
   BrainView* find_owner(BrainTime now, RobotId robot_id);
+  // A healthy brain outside the home zone, which differs between robots; nullptr if there is none.
+  [[nodiscard]] const BrainConfig* find_remote_brain(RobotId robot_id) const;
   [[nodiscard]] const BrainDirectory& get_directory() const;
   [[nodiscard]] std::vector<proto::ZoneStatus> get_zone_statuses() const;
   // The newest report of each brain. It is empty for a brain of the subset that is lost without

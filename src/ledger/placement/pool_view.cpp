@@ -249,6 +249,7 @@ void PoolView::refresh_loads(BrainTime now) {
 
 void PoolView::refresh_subset(BrainTime now) {
   subset_.clear();
+  remote_brain_ids_.clear();
   double home_weight = 0;
   double home_count = 0;
   for (const auto& [brain_id, index] : indices_) {
@@ -257,6 +258,9 @@ void PoolView::refresh_subset(BrainTime now) {
         (brain.is_allowed() && brain.report && !is_lost(now, brain) &&
          (brain.is_joined || lacks_capacity(now) || brain.placed_count > 0))) {
       subset_.push_back(index);
+      if (!brain.is_home() && get_health(now, brain) == BrainHealth::kHealthy) {
+        remote_brain_ids_.push_back(brain_id);
+      }
     }
     home_weight += brain.is_in_subset && brain.is_home() ? brain.weight : 0;
     home_count += brain.is_in_subset && brain.is_home() ? 1 : 0;
@@ -275,13 +279,11 @@ void PoolView::refresh_zones(BrainTime now) {
   };
   std::map<std::size_t, ZoneSums> sums;
   zones_.reset_totals(now);
-  int placed_count = 0;
   for (const BrainView& brain : brains_) {
     ZoneView& zone = zones_[brain.zone_index];
     zone.placed_count += brain.placed_count;
     zone.last_brain_time = now;
     zone.has_joined_brains |= brain.is_joined;
-    placed_count += brain.placed_count;
   }
   double demand_hz = 0;
   double min_demand_hz = 0;
@@ -326,16 +328,21 @@ void PoolView::refresh_zones(BrainTime now) {
   }
   subset_load_ =
       total.healthy_capacity_hz > 0 ? total.healthy_demand_hz / total.healthy_capacity_hz : 0;
+  allot_zones(now,
+              min_demand_hz > 0 ? std::max(kMaxMinRateLoad * demand_hz / min_demand_hz, 1.0) : 1);
+}
+
+void PoolView::allot_zones(BrainTime now, double shedding_load) {
   zones_.sort_zones();
+  int placed_count = zones_[ZoneTable::kExcludedIndex].placed_count;
   for (ZoneView* zone : zones_.get_ordered_zones()) {
+    placed_count += zone->placed_count;
     // Robots that a zone cannot take for now go to the next one.
     zone->max_allotted_hz =
         zone->is_home
             ? std::numeric_limits<double>::infinity()
             : (zone->placed_count + 2 * zone->move_limiter.get_rate_hz(now)) * robot_demand_hz_;
   }
-  const double shedding_load =
-      min_demand_hz > 0 ? std::max(kMaxMinRateLoad * demand_hz / min_demand_hz, 1.0) : 1;
   if (allot_demand(zones_.get_ordered_zones(), placed_count * robot_demand_hz_, shedding_load)) {
     shortage_end_time_ = now + kShortageMemory;
   }

@@ -93,6 +93,10 @@ class PoolView {
   // Indices of the brains that can get a new grant: the site's subset, the joined brains, and while
   // the site lacks capacity, the other brains that report to it.
   [[nodiscard]] const std::vector<std::size_t>& get_subset() const { return subset_; }
+  // The subset's healthy brains outside the home zone.
+  [[nodiscard]] const std::vector<BrainId>& get_remote_brain_ids() const {
+    return remote_brain_ids_;
+  }
   // BrainView::get_mean_load() of the subset's healthy brains together.
   [[nodiscard]] double get_subset_load() const { return subset_load_; }
   // The same for those in one zone.
@@ -117,6 +121,7 @@ class PoolView {
   void erase_departed_brains(BrainTime now);
   void refresh_subset(BrainTime now);
   void refresh_zones(BrainTime now);
+  void allot_zones(BrainTime now, double shedding_load);
 
   BrainDirectory directory_;
   SiteConfig site_;
@@ -124,6 +129,7 @@ class PoolView {
   std::vector<BrainView> brains_;  // An index is reused only once no lease names its brain.
   std::vector<std::size_t> free_indices_;
   std::vector<double> zone_loads_;
+  std::vector<BrainId> remote_brain_ids_;
   BrainTime shortage_end_time_ = BrainTime::min();
   std::map<BrainId, std::size_t> indices_;
   std::vector<std::size_t> subset_;

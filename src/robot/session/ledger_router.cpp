@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/grant.h"
+
 namespace fleetbrain {
 namespace {
 
@@ -78,6 +80,12 @@ void LedgerRouter::record_reply(RobotTime now, const Endpoint& source) {
     reset_route();
   } else {
     alternate_route_ = source;
+  }
+}
+
+void LedgerRouter::set_remote_seed(const proto::Grant& address) {
+  if (const std::optional<Endpoint> endpoint = get_brain_endpoint(address)) {
+    seeds_.set_remote_seed(*endpoint);
   }
 }
 

@@ -27,6 +27,8 @@ class LedgerRouter {
   void expire_unanswered_call(RobotTime now);
 
   void replace_seeds(SeedSelector seeds) { seeds_ = std::move(seeds); }
+  // As SyncReply.remote_seed, which may be empty.
+  void set_remote_seed(const proto::Grant& address);
   void probe_reference_brains(RobotTime now);
   void handle_probe_reply(RobotTime now, const Endpoint& source);
 

@@ -185,6 +185,7 @@ void LedgerSession::handle_sync_reply(RobotTime now, const Endpoint& source,
     return;
   }
   replied_sync_id_ = reply.sync_id();
+  router_.set_remote_seed(reply.remote_seed());
   router_.record_reply(now, source);
   // Another ledger has saved none of this journal's outcomes.
   if (journal_.is_foreign_ledger(reply.ledger_id())) {

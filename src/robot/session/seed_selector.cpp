@@ -1,7 +1,7 @@
 #include "robot/session/seed_selector.h"
 
 #include <algorithm>
-#include <utility>
+#include <tuple>
 
 namespace fleetbrain {
 namespace {
@@ -21,10 +21,18 @@ SeedSelector::SeedSelector(std::vector<Endpoint> endpoints, std::uint64_t first_
   }
 }
 
+void SeedSelector::set_remote_seed(const Endpoint& endpoint) {
+  if (std::ranges::count(seeds_, endpoint, &Seed::endpoint) == 0) {
+    std::erase_if(seeds_, [](const Seed& seed) { return seed.is_remote; });
+    seeds_.push_back({.endpoint = endpoint, .is_remote = true});
+  }
+}
+
 const Endpoint& SeedSelector::select_call_target() {
   const RobotTime newest_time = find_reference_brain().reply_time;
   Seed& target = *std::ranges::min_element(seeds_, {}, [&](const Seed& seed) {
-    return std::pair(seed.reply_time + kMaxReplyLag < newest_time, seed.call_number);
+    return std::tuple(seed.reply_time + kMaxReplyLag < newest_time, seed.is_remote,
+                      seed.call_number);
   });
   target.call_number = ++call_count_;
   return target.endpoint;

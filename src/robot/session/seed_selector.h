@@ -19,6 +19,9 @@ class SeedSelector {
   // `endpoints` is not empty.
   SeedSelector(std::vector<Endpoint> endpoints, std::uint64_t first_index);
 
+  // Adds or replaces the one seed outside the home zone. It is called only if no other one answers.
+  void set_remote_seed(const Endpoint& endpoint);
+
   // The seed that was called least recently, of those that answer.
   const Endpoint& select_call_target();
   // Starts a round of probes. Returns the next few seeds, or none if the last round is recent.
@@ -36,6 +39,7 @@ class SeedSelector {
     Endpoint endpoint;
     RobotTime reply_time = RobotTime::min();
     std::uint64_t call_number = 0;
+    bool is_remote = false;
   };
 
   [[nodiscard]] const Seed& find_reference_brain() const;
