@@ -193,7 +193,7 @@ void ChunkSession::encode_scheduling_fields(RobotTime now, PlanSequence sequence
       newest_received_sequence_ > publisher_.get_newest_header().sequence;
   const bool needs_copy =
       is_failover_ ||
-      (!get_link().is_congested() &&
+      (!get_link().is_congested() && !get_link().get_path().is_brain_at_packet_limit() &&
        (timing_.is_recovery_slow(now) || (has_dropped_chunk && timing_.is_route_long())));
   request.set_extra_reply_count(
       std::max<int>(get_link().get_copy_count(is_loss_costly) - 1, needs_copy));
@@ -363,7 +363,8 @@ void ChunkSession::handle_probe_reply(RobotTime now, proto::ProbeReply message) 
   if (is_outdated || timing_.is_stall_critical(now, message)) {
     message.set_can_serve(false);
   }
-  message.set_has_capacity(deliveries_.accepts_standby(now, message.has_capacity()));
+  message.set_has_capacity(deliveries_.accepts_standby(
+      now, message.has_capacity(), cycle_.get_newest_sequence() > newest_replied_sequence_));
   const bool was_owner_silent = update_detector().is_owner_silent();
   const GrantManager::Change change = context_.leases.handle_probe_reply(now, message);
   if (const auto& grant = context_.leases.get_active_grant();

@@ -117,7 +117,13 @@ bool DeliveryMonitor::has_failed(RobotTime now) const {
 }
 
 // After a lasting fallback, no standby is worse than a path that has failed.
-bool DeliveryMonitor::accepts_standby(RobotTime now, bool has_capacity) const {
+bool DeliveryMonitor::accepts_standby(RobotTime now, bool has_capacity,
+                                      bool has_unanswered_request) const {
+  // The result of a trial in progress would not reach the next owner, which would repeat it.
+  if (context_.leases.get_detector().get_trial_count() != 0 && has_unanswered_request &&
+      !has_failed(now)) {
+    return false;
+  }
   if (now - 2 * kMaxRecoveryStep > publisher_.get_coverage_end()) {
     return has_capacity || has_failed(now);
   }

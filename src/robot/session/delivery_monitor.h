@@ -28,7 +28,8 @@ class DeliveryMonitor {
   void handle_owner_probe_reply(RobotTime now, const proto::ProbeReply& reply, bool was_silent,
                                 PlanSequence received_sequence);
   // Whether the robot may move to the standby, which has replied with `has_capacity`.
-  [[nodiscard]] bool accepts_standby(RobotTime now, bool has_capacity) const;
+  [[nodiscard]] bool accepts_standby(RobotTime now, bool has_capacity,
+                                     bool has_unanswered_request) const;
   // Selects the new owner's path. Returns true if the previous one has failed.
   bool handle_owner_change(RobotTime now);
   void handle_timeout(RobotTime now);

@@ -363,6 +363,9 @@ RobotTime LinkController::get_earliest_request_time(Activity activity) const {
       get_path().is_reply_awaited()) {
     time = std::max(time, *probe_time_ + 2 * kMaxProbeInterval);
   }
+  if (get_path().is_brain_at_packet_limit()) {
+    time = std::max(time, get_path().get_request_time() + get_packet_limit_gap());
+  }
   // Behind a queue, retries must not raise the rate, and a long queue gets time to drain.
   const bool is_shed = level_ > demand_.get_shedding_level();
   if (is_congested() || is_shed) {
@@ -401,6 +404,9 @@ Duration LinkController::get_min_probe_interval() const {
     const double fraction = std::min(level_ / LinkDemand::kIdleLevel, probes_sooner ? 0.3 : 1.0);
     interval = std::max(interval, scale_duration(kOutageTime, fraction));
   }
+  if (get_path().is_brain_at_packet_limit()) {
+    interval = std::max(interval, get_packet_limit_gap());
+  }
   interval = std::max({interval, surge_delay_, 2 * std::min(newest_delay_, predict_delay())});
   // No chunk is of use after such a round trip, whether or not it has become the base delay.
   const Duration excess_round_trip =
@@ -427,7 +433,8 @@ bool LinkController::is_lossy() const {
 
 // Behind a queue, copies of small messages would multiply the traffic that fills it.
 int LinkController::get_copy_count(bool is_loss_costly) const {
-  if (is_congested() && !get_path().is_request_fragmented()) {
+  if (get_path().is_brain_at_packet_limit() ||
+      (is_congested() && !get_path().is_request_fragmented())) {
     return 1;
   }
   const double loss_rate = get_path().get_loss_rate();

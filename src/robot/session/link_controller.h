@@ -92,6 +92,10 @@ class LinkController {
   [[nodiscard]] bool is_queueing_delay(Duration delay) const;
   [[nodiscard]] Duration compute_target_delay() const;
   [[nodiscard]] double get_max_bytes() const;
+  // Between requests, and between rounds of probes, to an owner at its packet limit.
+  [[nodiscard]] Duration get_packet_limit_gap() const {
+    return std::min(demand_.get_nominal_period() * 3 / 4, kMaxRecoveryStep / 2);
+  }
   [[nodiscard]] Duration get_max_link_delay() const {
     return std::min(horizon_ / 4, kMaxRecoveryStep);
   }

@@ -34,12 +34,18 @@ void PathState::inherit_measurements(const PathState& previous) {
   deliveries_ = own.deliveries_;
   distance_ = own.distance_;
   distance_time_ = own.distance_time_;
+  // Behind a queue, the probes do not show the distance.
+  if (distance_ > get_base_delay() + kProbeSlack + 4 * jitter_ &&
+      excess_delay_ < kProbeSlack + 4 * jitter_) {
+    set_base_delay(distance_);
+  }
   if (distance_ > 0ns) {
     round_trips_.expect_round_trip(distance_);
   }
   is_owner_new_ |= requests_[0].sequence != 0;
   transit_time_us_.reset();
   transfer_.reset();
+  is_brain_at_packet_limit_ = false;
   requests_ = {Request{.send_time = requests_[0].send_time, .byte_count = requests_[0].byte_count}};
   consecutive_loss_count_ = 0;
 }
@@ -119,6 +125,7 @@ std::optional<Duration> PathState::record_reply(RobotTime now, std::uint64_t seq
     request->expected_reply_count = 1;
   }
   record_arrival(sequence);
+  is_brain_at_packet_limit_ = schedule.is_at_packet_limit();
   if (std::next(request) != requests_.end() && std::next(request)->sequence != 0) {
     Request& previous = *std::next(request);
     request_interval_ = request->send_time - previous.send_time;
@@ -159,6 +166,8 @@ std::optional<Duration> PathState::record_probe_reply(RobotTime now, const Endpo
     return std::nullopt;
   }
   if (source == brain_) {
+    // The first requests may all meet a queue.
+    min_round_trips_[0] = std::min(min_round_trips_[0], now - send_time + kProbeSlack);
     record_arrival(reply.pending_sequence());
     for (Request& request : requests_) {
       if (request.sequence > arrived_sequence_ && request.send_time < send_time) {
@@ -166,16 +175,17 @@ std::optional<Duration> PathState::record_probe_reply(RobotTime now, const Endpo
       }
     }
   }
-  if (std::exchange(probe_time_, send_time) == send_time) {
+  // A probe has no copies, and so more jitter than a request.
+  const auto get_delay = [&] {
+    return std::max(now - send_time - std::ranges::min(min_round_trips_) - 4 * jitter_, 0ns);
+  };
+  // Another brain can be further away, so its reply can only show that there is no queue.
+  if ((source != brain_ && get_delay() > kProbeSlack) ||
+      std::exchange(probe_time_, send_time) == send_time) {
     return std::nullopt;
   }
   round_trip_ = now - send_time;
-  // The first requests may all meet a queue. Later probes may be a nearer standby's.
-  if (requests_[0].send_time == RobotTime::min() || source == brain_) {
-    min_round_trips_[0] = std::min(min_round_trips_[0], round_trip_ + kProbeSlack);
-  }
-  // A probe has no copies, and so more jitter than a request.
-  return std::max(round_trip_ - std::ranges::min(min_round_trips_) - 4 * jitter_, 0ns);
+  return get_delay();
 }
 
 void PathState::record_arrival(std::uint64_t sequence) {

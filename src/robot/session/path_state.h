@@ -64,6 +64,9 @@ class PathState {
   [[nodiscard]] double get_bytes_per_second() const {
     return seconds_per_byte_ > 0 ? 1 / seconds_per_byte_ : std::numeric_limits<double>::infinity();
   }
+  // The brain's newest reply has said so. Its socket then drops packets, and any more make it
+  // worse.
+  [[nodiscard]] bool is_brain_at_packet_limit() const { return is_brain_at_packet_limit_; }
   // Of packets.
   [[nodiscard]] double get_loss_rate() const { return loss_rate_; }
   // The requests that have followed a missing one since the owner last received any.
@@ -118,6 +121,7 @@ class PathState {
   Duration request_interval_{};
   Duration max_pacing_time_{};
   bool is_owner_new_ = false;
+  bool is_brain_at_packet_limit_ = false;
   std::optional<std::uint32_t> transit_time_us_;  // On two clocks, modulo 2^32.
   std::array<Duration, 6> changes_{};             // Of transit_time_us_, newest first.
   Duration jitter_{};

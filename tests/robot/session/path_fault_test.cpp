@@ -147,6 +147,46 @@ TEST_F(PathFaultTest, TheFirstChunkOfADistantStandbyIsInTime) {
   EXPECT_EQ(cluster.count_fallback_ticks(start_time), 0);
 }
 
+TEST_F(PathFaultTest, TheDistanceOfTheStandbyIsNoQueue) {
+  cluster.brains[1].route_delay = 70ms;
+  cluster.is_ledger_available = false;
+  cluster.brains[0].is_silent = true;
+  cluster.run_for(3s);
+  EXPECT_EQ(cluster.get_status().owner_id, BrainId{1});
+  EXPECT_EQ(cluster.count_fallback_ticks(start_time), 0);
+  EXPECT_EQ(cluster.get_status().period, 100ms);
+  EXPECT_EQ(get_link_report().queueing_delay_us(), 0);
+}
+
+TEST_F(PathFaultTest, AnOwnerAtItsPacketLimitGetsNoCopiesAndFewRetries) {
+  cluster.observation_bytes = 0;
+  cluster.brains[0].schedule.set_is_at_packet_limit(true);
+  cluster.brains[0].loses_request = [](const proto::ChunkRequest& request) {
+    return request.sequence() % 4 == 0;
+  };
+  cluster.run_for(1s);
+  start_time = cluster.get_time();
+  cluster.run_for(10s);
+  const std::vector<SentMessage> requests = cluster.find_messages(kRequestCase, start_time);
+  EXPECT_LE(requests.size(), 110);
+  EXPECT_LE(cluster.find_messages(kProbeCase, start_time).size(), 2 * 28);
+  for (const SentMessage& sent : requests) {
+    ASSERT_EQ(sent.message.chunk_request().extra_reply_count(), 0);
+  }
+}
+
+TEST_F(PathFaultTest, AnOptionalMoveWaitsForTheReplyToATrial) {
+  ScriptedBrain& owner = cluster.brains[0];
+  owner.schedule.set_trial_count(1);
+  owner.schedule.set_handover(proto::RequestSchedule::HANDOVER_IF_CAPACITY);
+  owner.hold_time = 150ms;  // Each reply then arrives after the next request.
+  cluster.run_for(2s);
+  EXPECT_EQ(count_owner_changes(), 0);
+  owner.schedule.set_trial_count(0);
+  cluster.run_for(1s);
+  EXPECT_EQ(count_owner_changes(), 1);
+}
+
 TEST_F(PathFaultTest, LostSmallRequestsRaiseTheEvidenceForAFailover) {
   cluster.observation_bytes = 0;
   cluster.brains[0].loses_request = [](const proto::ChunkRequest& request) {
