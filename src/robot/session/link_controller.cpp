@@ -55,6 +55,8 @@ constexpr double kMaxBootDelayBytes = 12'000;
 constexpr Duration kMaxProbeInterval = 400ms;
 // No brain has answered for this long in an outage.
 constexpr Duration kOutageTime = 250ms;
+constexpr Duration kMaxGapTime = 3 * kOutageTime;
+constexpr Duration kGapProbeInterval = 100ms;
 // The delay that robots cause by returning together, on a busy link. On others it is a third.
 constexpr Duration kSurgeDelay = 90ms;
 // After an outage or a very long delay, large requests wait for a probe with less delay than this.
@@ -403,6 +405,12 @@ Duration LinkController::get_min_probe_interval() const {
         activity_ == Activity::kActive && level_ < demand_.get_min_size_level();
     const double fraction = std::min(level_ / LinkDemand::kIdleLevel, probes_sooner ? 0.3 : 1.0);
     interval = std::max(interval, scale_duration(kOutageTime, fraction));
+  }
+  // Once the level has settled, a short silence without a queue before it is probably a roaming
+  // gap, whose end must show soon.
+  if (activity_ == Activity::kActive && silent_time_ < kMaxGapTime && !has_queue() &&
+      recovery_progress_ <= 0) {
+    interval = std::min(interval, kGapProbeInterval);
   }
   if (get_path().is_brain_at_packet_limit()) {
     interval = std::max(interval, get_packet_limit_gap());

@@ -1,0 +1,66 @@
+# Telling jitter from congestion
+
+## Problem
+
+With 10 ms of jitter and unlimited airtime, a tenth of the frames were under 7.2 kB of 20. On separate machines they were under 11 kB.
+Percentiles of the robots' samples showed why: a threshold on a noisy mean stopped the slow start, and each stop cost about 7 s.
+Some robots were stopped even at 2 ms of jitter, and then also probed slowly after a failure.
+
+## A signal that separates them
+
+A queue delays all packets of a request together. Jitter moves its last packet far more than its first, which is the earliest of many.
+The packet jitter is the mean change of the last packet's transit time, less that of the first.
+
+| Scenario | Jitter, p50, ms | Packet jitter, p10 / p50 / p90, ms |
+|---|---|---|
+| A third of `noisy_link` | 8.7 | 4.6 / 7.3 / 9.5 |
+| `saturated_access_point` | 6.8 | 0 / 0.7 / 2.4 |
+| `contended_cameras` | 2.7 | 0.6 / 1.0 / 1.6 |
+| `contended_two_streams` | 2.3 | 0.8 / 1.2 / 1.9 |
+
+## Single changes
+
+Virtual time. A third of `noisy_link` and of `two_racks`, seed 1: frame at p10 in kB, and working arms' avoidable ppm.
+
+| Change, cumulative | `noisy_link` | `two_racks` |
+|---|---|---|
+| None | 7.9; 169 | 15.2; 137 |
+| Packet jitter raises the target | 13.0; 58 | 15.2; 22 |
+| The recovery crosses the unit in which nothing falls faster, and large requests recover at 0.32, not 0.28 | 20; 0 | 20; 0 |
+
+**That made the contended cells worse,** so commit 1cf4112a's steeper target and proportional recovery were ported too.
+Means of seeds 1-3: avoidable ppm, and working arms' Hz.
+
+| Variant | `cameras_hold` | `wave` | `interference` | `two_streams` |
+|---|---|---|---|---|
+| Before | 139; 9.32 | 2,363; 5.01 | 525; 6.10 | 6,051; 9.20 |
+| The changes above | 199; 8.97 | 4,237; 4.92 | 2,247; 5.88 | 7,264; 8.98 |
+| Packet jitter above 2.5 ms only, the steeper target, the proportional recovery | 109; 9.68 | 164; 5.14 | 215; 6.32 | 5,813; 9.28 |
+| **And the faster recovery** | 91; 9.70 | 210; 5.28 | 366; 6.40 | 6,004; 9.35 |
+| And a delay before the first probe, a proportional gain of 3, no ramp for a new task | 95; 9.68 | 451; 5.24 | 425; 6.55 | 6,040; 9.31 |
+
+These four were added together, on seeds 1-2:
+
+| Change | Effect |
+|---|---|
+| The boot delay reaches 800 ms at a minimum size of 12 kB, not 3.5 kB | Cold start with 5 kB: 1,150 to 720-750 ms |
+| A held request is overdue after 1.5 round trips, not after a batch; an active arm with size left probes every 75 ms | `two_racks`: longest recovery 701 to 449 ms. `camera_300`: working arms 692 to 309 ppm |
+| A sample rises by at most three targets above its predecessors | With a 40 ms pause in every twentieth reply, a unit test reaches the full size in 13 s. Virtual time has no such pauses |
+
+`saturated_access_point` then missed its 100 ppm on one or two of five seeds, at the ends of roaming gaps. An active arm now probes every 100 ms in the first
+750 ms of a silence, unless a queue preceded it: 0-104 ppm became 0-24.
+
+## Timing rules of 1cf4112a
+
+Means of seeds 1-8, avoidable ppm.
+
+| Rule | `slow_call` | `jittery_accelerator_working` | Kept |
+|---|---|---|---|
+| None | 1,356 | 280 | |
+| No extra request for a permit at short coverage | 1,356 | 149 | Yes |
+| A retry after a resent chunk | 1,468 | 459 | No |
+| Faster probes of a slow policy's arms in an outage | 1,387 | 280 | No |
+
+The ledger's silence in a later boot no longer counts as an outage; it was not measured alone. The margin of nine jitters was not ported, because 0.4.0
+adds one jitter on a lossy link instead. Nor were the continuous early probes and the bounds of 1 s on a stall, which
+[had to be undone](../../bugs/0.4.0/bug_slow_recovery_on_long_routes.md) once. [The budget for probes](../../open/limit_collapsed_cells.md) is open.
