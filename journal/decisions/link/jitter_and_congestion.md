@@ -48,7 +48,18 @@ These four were added together, on seeds 1-2:
 | A sample rises by at most three targets above its predecessors | With a 40 ms pause in every twentieth reply, a unit test reaches the full size in 13 s. Virtual time has no such pauses |
 
 `saturated_access_point` then missed its 100 ppm on one or two of five seeds, at the ends of roaming gaps. An active arm now probes every 100 ms in the first
-750 ms of a silence, unless a queue preceded it: 0-104 ppm became 0-24.
+750 ms of a silence: 0-104 ppm became 0-24.
+
+## Too close to a stall
+
+Two or three seeds had hidden how often a contended cell stalls. Means of avoidable ppm, with the runs that missed a limit:
+
+| Variant, cumulative | Seeds | `contended_cameras` | `contended_interference` |
+|---|---|---|---|
+| Those probes on every link; a standby's delay never counts as a queue | 5 | 207 (0) | 23,649 (3) |
+| The probes only without peaks of delay; a standby's delay counts on a busy link | 5 | 1,210 (2) | 1,955 (1) |
+| Outliers count in full after a queue has shown; probes every 75 ms only before an arm yields size | 7 | 579 (1) | 304 (0) |
+| **The target doubles 2.3 times, not 3** | 7 | 204 (0), at 7.6 Hz against 7.9 | 365 (0), at 6.1 Hz against 6.3 |
 
 ## Timing rules of 1cf4112a
 

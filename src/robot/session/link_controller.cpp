@@ -15,8 +15,9 @@ namespace {
 // and a higher jitter replaces it.
 constexpr Duration kTargetDelay = 2500us;
 // The target doubles this often up to the minimum demand, and once for each unit of the level
-// beyond it, so that a robot that has yielded more recovers sooner.
-constexpr double kTargetDoublingCount = 3;
+// beyond it, so that a robot that has yielded more recovers sooner. More doublings stall a full
+// cell.
+constexpr double kTargetDoublingCount = 2.3;
 // Jitter that a request's packets do not share is noise, and adds this many times to the target.
 // The aggregates of a contended cell show up to kTargetDelay of it.
 constexpr double kPacketJitterCount = 4;
@@ -180,8 +181,8 @@ void LinkController::record_downlink(RobotTime now, const Endpoint& source,
     record_reply(message.chunk());
   } else if (message.has_go_local()) {
     record_reply(message.go_local());
-  } else if (const auto delay =
-                 paths_.get_active_path().record_probe_reply(now, source, message.probe_reply())) {
+  } else if (const auto delay = paths_.get_active_path().record_probe_reply(
+                 now, source, message.probe_reply(), /*expects_queue=*/is_busy())) {
     // A probe's round trip includes any pause of the brain, so it does not move the level.
     record_delay(now, detect_longer_path(now) ? 0ns : *delay);
   }
@@ -259,11 +260,12 @@ void LinkController::handle_sample(RobotTime now, Duration queueing_delay) {
 }
 
 // A pause of a host delays one reply. A queue has delayed others before it, or soon delays more.
+// Once a queue has stopped the recovery, every sample counts in full.
 Duration LinkController::limit_outlier(Duration delay) {
-  delay = std::min(delay,
-                   delay_envelope_ + scale_duration(compute_target_delay(), kMaxRiseTargetCount));
-  delay_envelope_ = std::max(delay, scale_duration(delay_envelope_, kEnvelopeDecayFactor));
-  return delay;
+  const Duration limited_delay = std::min(
+      delay, delay_envelope_ + scale_duration(compute_target_delay(), kMaxRiseTargetCount));
+  delay_envelope_ = std::max(limited_delay, scale_duration(delay_envelope_, kEnvelopeDecayFactor));
+  return recovery_progress_ > 0 ? limited_delay : delay;
 }
 
 // The recovery slows in proportion to the delay. A threshold would let the samples' noise stop some
@@ -400,16 +402,15 @@ Duration LinkController::get_min_probe_interval() const {
   }
   // On a busy link, unanswered probes are more likely to be queued than lost.
   if (probe_time_ && is_busy()) {
-    // An active robot that has size left to yield loses more by waiting than its probes cost.
-    const bool probes_sooner =
-        activity_ == Activity::kActive && level_ < demand_.get_min_size_level();
+    // An active robot that has yielded nothing yet loses more by waiting than its probes cost.
+    const bool probes_sooner = activity_ == Activity::kActive && level_ < LinkDemand::kIdleLevel;
     const double fraction = std::min(level_ / LinkDemand::kIdleLevel, probes_sooner ? 0.3 : 1.0);
     interval = std::max(interval, scale_duration(kOutageTime, fraction));
   }
-  // Once the level has settled, a short silence without a queue before it is probably a roaming
-  // gap, whose end must show soon.
-  if (activity_ == Activity::kActive && silent_time_ < kMaxGapTime && !has_queue() &&
-      recovery_progress_ <= 0) {
+  // A cell that can stall shows peaks of delay first. Without any, once the level has settled, a
+  // short silence is probably a roaming gap, whose end must show soon.
+  if (activity_ == Activity::kActive && silent_time_ < kMaxGapTime && recovery_progress_ <= 0 &&
+      std::max(peak_delay_, newest_delay_ / 2) < 2 * get_path().get_jitter() + kTargetDelay) {
     interval = std::min(interval, kGapProbeInterval);
   }
   if (get_path().is_brain_at_packet_limit()) {

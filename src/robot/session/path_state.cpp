@@ -160,7 +160,8 @@ std::optional<Duration> PathState::record_reply(RobotTime now, std::uint64_t seq
 }
 
 std::optional<Duration> PathState::record_probe_reply(RobotTime now, const Endpoint& source,
-                                                      const proto::ProbeReply& reply) {
+                                                      const proto::ProbeReply& reply,
+                                                      bool expects_queue) {
   const RobotTime send_time{Duration{reply.send_time_ns()}};
   if (!reply.has_send_time_ns() || send_time < probe_time_ || send_time > now) {
     return std::nullopt;
@@ -179,8 +180,8 @@ std::optional<Duration> PathState::record_probe_reply(RobotTime now, const Endpo
   const auto get_delay = [&] {
     return std::max(now - send_time - std::ranges::min(min_round_trips_) - 4 * jitter_, 0ns);
   };
-  // Another brain can be further away, so its reply can only show that there is no queue.
-  if ((source != brain_ && get_delay() > kProbeSlack) ||
+  // Another brain can be further away, which is the likelier cause of its delay on an idle link.
+  if ((source != brain_ && !expects_queue && get_delay() > kProbeSlack) ||
       std::exchange(probe_time_, send_time) == send_time) {
     return std::nullopt;
   }

@@ -34,7 +34,7 @@ class PathState {
   std::optional<Duration> record_reply(RobotTime now, std::uint64_t sequence,
                                        const proto::RequestSchedule& schedule, bool is_chunk);
   std::optional<Duration> record_probe_reply(RobotTime now, const Endpoint& source,
-                                             const proto::ProbeReply& reply);
+                                             const proto::ProbeReply& reply, bool expects_queue);
   // The base delay is the minimum round trip in the current window and the previous one.
   void start_window();
   void set_base_delay(Duration round_trip) { min_round_trips_.fill(round_trip); }
