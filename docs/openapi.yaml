@@ -1323,7 +1323,7 @@ components:
       required: [id, version, digests, uptime_s, ready, draining, stopping, detail, robots,
                  shed_robots, active_robots, demand_hz, capacity_hz, load, rate_hz, idle_rate_hz,
                  hold_time_p99_ms, chunks, replicas, idle_robots, held_robots, max_rate_hz,
-                 required_horizon_ms, held_chunks, connected_members]
+                 required_horizon_ms, held_chunks, workers, usable_workers, connected_members]
       properties:
         id: {type: integer}
         version: {type: string}

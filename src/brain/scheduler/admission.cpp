@@ -19,6 +19,8 @@ constexpr double kBriefShedUtilization = 1.25;
 // sooner. Against the idle rate, a scene change therefore counts as this many requests.
 constexpr double kSceneChangeWeight = 4;
 constexpr double kSceneChangeWindowSeconds = 4;
+// Below this load, the error of a new estimate of the capacity can explain the excess.
+constexpr double kMinEvictionLoad = 1.3;
 
 bool is_served(const RobotService* robot) { return robot->state == ServiceState::kServed; }
 
@@ -61,6 +63,15 @@ void Admission::record_request(BrainTime now, const RobotDemand& demand, RobotSe
     robot.state_time = now;
     served_min_demand_hz_ = min_demand_hz;
   }
+}
+
+void Admission::record_speed_change(BrainTime now) { eviction_end_time_ = now + control_.horizon; }
+
+bool Admission::should_evict(BrainTime now, const RobotService& robot) const {
+  // Fibonacci hashing gives each robot a fixed position in [0, 1), so the subset is stable.
+  const double position = std::ldexp(static_cast<double>(robot.key * 0x9E3779B97F4A7C15), -64);
+  return now < eviction_end_time_ && robot.demand.is_working() && get_load() > kMinEvictionLoad &&
+         position * get_load() >= 1;
 }
 
 void Admission::exclude_pause(Duration duration) {

@@ -21,6 +21,11 @@ class Admission {
   // Decides robot.state. `robot` must stay valid until its state is kAbsent again.
   void record_request(BrainTime now, const RobotDemand& demand, RobotService& robot);
   void record_scene_change() { ++scene_change_count_; }
+  // Call it after the update_plan that follows a change of the policy's speed.
+  void record_speed_change(BrainTime now);
+  // Whether the robot is among the working ones that a recent slowdown has left no capacity for.
+  // They are asked to move to their standbys, which the ledger would take a second longer to do.
+  [[nodiscard]] bool should_evict(BrainTime now, const RobotService& robot) const;
   // Recomputes the rates and the shed subset.  `hold_time` is the
   // brain's part of a start delay.
   void update_plan(BrainTime now, const WorkerPool& workers, Duration hold_time);
@@ -37,6 +42,7 @@ class Admission {
   [[nodiscard]] Duration get_mean_round_trip() const { return mean_round_trip_; }
   // Of active robots at the nominal rate and idle ones at their minimum, shed ones included.
   [[nodiscard]] double get_load() const { return capacity_hz_ > 0 ? demand_hz_ / capacity_hz_ : 0; }
+  [[nodiscard]] double get_served_min_demand_hz() const { return served_min_demand_hz_; }
   [[nodiscard]] proto::Degradation get_degradation() const { return degradation_; }
   [[nodiscard]] std::size_t get_layout_count() const { return layouts_.selected_hashes.size(); }
   [[nodiscard]] bool is_changing_layouts() const { return layouts_.is_changing; }
@@ -75,6 +81,7 @@ class Admission {
   double scene_change_count_ = 0;  // It decays exponentially.
   Duration mean_round_trip_{};
   BrainTime plan_time_;
+  BrainTime eviction_end_time_ = BrainTime::min();
   std::map<RobotKey, BrainTime> reservation_end_times_;
   double served_min_demand_hz_ = 0;  // Of the served robots at min_rates_.
   std::vector<RobotService*> robots_;

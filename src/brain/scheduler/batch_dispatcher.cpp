@@ -12,8 +12,9 @@ constexpr Duration kCalibrationInterval = 300ms;
 // A brain that holds its arms waits this many call times between calibrations, up to the maximum.
 constexpr int kHeldCalibrationCallCount = 10;
 constexpr Duration kMaxCalibrationInterval = 1s;
-// Standard deviations of the batch time that a splice time allows for, if the coverage permits.
-constexpr double kSpliceDeviationCount = 2;
+// A splice time allows for two standard deviations of the batch time, if the coverage permits. An
+// overrun only trims the chunk, so up to this much of the second one is left out.
+constexpr Duration kAcceptedTrimmedTime = 20ms;
 
 bool is_valid_chunk(const Trajectory& chunk) {
   return !chunk.positions.empty() && has_finite_values(chunk.positions) &&
@@ -90,6 +91,7 @@ void BatchDispatcher::handle_batch_completion(BrainTime now, std::size_t worker_
   check_outputs(now, batch, chunks);
   if (batch.has_changed_speed) {
     state_.update_plan(now);
+    evict_robots(now, stale_requests);
   }
   // start_batches precedes reply_to_batch, so that the worker does not wait for the sealing.
   start_batches(now);
@@ -104,6 +106,20 @@ void BatchDispatcher::handle_batch_completion(BrainTime now, std::size_t worker_
   if (state_.workers.get_cost_model().is_overestimating() &&
       (state_.admission.get_load() > 1 || !state_.can_serve(now))) {
     start_calibration(now);
+  }
+}
+
+// A refusal reaches a robot sooner than its chunk would, and shortens the queue of those that stay.
+void BatchDispatcher::evict_robots(BrainTime now, std::vector<RequestContext>& refused_requests) {
+  state_.admission.record_speed_change(now);
+  const RequestQueue::Entries& entries = state_.queue.get_entries();
+  for (auto entry = entries.begin(); entry != entries.end();) {
+    const RequestContext& context = entry++->second.context;
+    if (const RobotEntry* robot = state_.robots.find_robot(context.robot_key);
+        robot != nullptr && state_.admission.should_evict(now, robot->service)) {
+      refused_requests.push_back(context);
+      state_.queue.take_request(context.robot_key).input = {};
+    }
   }
 }
 
@@ -184,7 +200,7 @@ std::optional<std::size_t> BatchDispatcher::find_overtaken_layout(BrainTime now)
 
 bool BatchDispatcher::select_batch(BrainTime now) {
   const CostModel& cost_model = state_.workers.get_cost_model();
-  const std::size_t max_size = state_.workers.get_max_batch_size();
+  const std::size_t max_size = state_.planner.get_size_limit();
   const std::optional<std::size_t> overtaken_layout = find_overtaken_layout(now);
   std::size_t layout_hash = 0;
   std::size_t batch_bytes = 0;
@@ -263,8 +279,10 @@ void BatchDispatcher::start_batch(BrainTime now, std::size_t worker_index, bool 
   // chunk that is discarded after an overrun, and the splice time allows for a longer one.
   const BrainTime safe_time =
       now + 2 * state_.planner.get_late_request_timeout() +
-      (cost_model.has_samples() ? cost_model.predict_upper_time(size, kSpliceDeviationCount)
-                                : state_.admission.get_control().horizon / 2);
+      (cost_model.has_samples()
+           ? std::max(cost_model.predict_upper_time(size, 1),
+                      cost_model.predict_upper_time(size, 2) - kAcceptedTrimmedTime)
+           : state_.admission.get_control().horizon / 2);
   std::vector<RequestContext> contexts;
   std::vector<PolicyInput> inputs;
   contexts.reserve(size);

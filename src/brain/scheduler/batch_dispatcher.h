@@ -30,6 +30,7 @@ class BatchDispatcher {
   void reply_to_batch(BrainTime now, const WorkerBatch& batch,
                       const Result<std::vector<Trajectory>>& chunks,
                       std::span<const InputFault> faults);
+  void evict_robots(BrainTime now, std::vector<RequestContext>& refused_requests);
   // Call it after the chunks are stamped. It can start a calibration on the batch's worker.
   void check_outputs(BrainTime now, const FinishedBatch& batch,
                      const Result<std::vector<Trajectory>>& chunks);

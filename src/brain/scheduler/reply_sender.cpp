@@ -111,6 +111,16 @@ void ReplySender::send_invitations(BrainTime now) {
   }
 }
 
+// SDKs before 0.5.0 count a missing copy as a loss, and then send more copies themselves. So the
+// brain withholds copies only once they could displace the chunks of the minimum rates.
+std::uint32_t ReplySender::limit_copy_count(std::uint32_t extra_count) const {
+  const DriverLimits& limits = state_.workers.get_driver_limits();
+  return limits.is_at_packet_limit &&
+                 2 * state_.admission.get_served_min_demand_hz() >= limits.get_request_capacity_hz()
+             ? 0
+             : extra_count;
+}
+
 // Each offer makes the robot probe its standby, which in a pool at its packet limit is as full.
 bool ReplySender::may_offer_move(BrainTime now) {
   const DriverLimits& limits = state_.workers.get_driver_limits();
@@ -144,7 +154,9 @@ void ReplySender::fill_schedule(BrainTime now, const RequestContext& request_con
   state_.planner.fill_schedule(request_context, service, schedule);
   if (!state_.can_serve(now)) {
     schedule.set_handover(proto::RequestSchedule::HANDOVER_REQUIRED);
-  } else if (service.state == ServiceState::kShed && may_offer_move(now)) {
+  } else if ((service.state == ServiceState::kShed ||
+              state_.admission.should_evict(now, service)) &&
+             may_offer_move(now)) {
     schedule.set_handover(proto::RequestSchedule::HANDOVER_IF_CAPACITY);
   }
 }
@@ -156,7 +168,7 @@ std::optional<ChunkStamp> ReplySender::stamp_chunk(BrainTime now,
   if (robot == nullptr) {
     return std::nullopt;
   }
-  const std::optional<ChunkStamp> stamp =
+  std::optional<ChunkStamp> stamp =
       robot->plan.stamp_chunk(now, state_.policy.joints, request_context, trajectory);
   RobotService& service = robot->service;
   service.timing.finish_time = now;

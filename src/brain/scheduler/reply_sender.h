@@ -31,9 +31,7 @@ class ReplySender {
 
  private:
   [[nodiscard]] IsolationState get_handover_state(BrainTime now, RobotKey robot_key) const;
-  [[nodiscard]] std::uint32_t limit_copy_count(std::uint32_t extra_count) const {
-    return state_.workers.get_driver_limits().is_at_packet_limit ? 0 : extra_count;
-  }
+  [[nodiscard]] std::uint32_t limit_copy_count(std::uint32_t extra_count) const;
   bool may_offer_move(BrainTime now);
   void transmit_chunk(BrainTime now, const RequestContext& request_context,
                       const Trajectory& trajectory, const ChunkStamp& stamp);

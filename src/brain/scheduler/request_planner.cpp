@@ -20,6 +20,9 @@ constexpr double kHoldDeviationCount = 3;
 constexpr double kEarlyDeviationCount = -1;
 // Of the batch interval. Workers that start small batches together leave a long gap after them.
 constexpr double kStaggerFraction = 0.8;
+// Of an excess hold time. At the nominal rate and without a backlog, the rest would
+// cost rate and shorten no queue.
+constexpr double kNominalPostponedFraction = 0.4;
 // Of the coverage that two turnarounds leave. Two consecutive batches can wait, and both can
 // overrun.
 constexpr double kLateRequestFraction = 1.0 / 3;
@@ -40,6 +43,13 @@ void RequestPlanner::update_plan(BrainTime now) {
   for (batch_size_ = 1; batch_size_ < max_size && !keeps_up(batch_size_);) {
     ++batch_size_;
   }
+  // After a backlog, larger batches would persist, because their robots return together.
+  const bool is_limited =
+      cost_model.has_samples() && keeps_up(batch_size_) &&
+      std::ranges::any_of(robots, &RobotDemand::is_working, &RobotService::demand);
+  size_limit_ = is_limited ? std::max(batch_size_, workers_.find_batch_size(from_seconds(
+                                                       1 / admission_.get_rates().active_hz)))
+                           : SIZE_MAX;
   batch_time_ = cost_model.predict_time(batch_size_);
   batch_interval_ = batch_time_ / worker_count;
   const std::int64_t computed_count = std::ranges::count(
@@ -161,8 +171,11 @@ void RequestPlanner::record_dispatch(BrainTime now, const RequestContext& reques
   // which spreads requests out.
   const Duration hold_time = timing.finish_time - request.arrival_time;
   if (!needs_invitation(robot)) {
-    timing.due_time +=
+    const Duration excess =
         std::clamp(hold_time - batch_time_ - batch_interval_, 0ns, get_period(robot));
+    const bool is_spread = admission_.is_rate_nominal(robot.demand) &&
+                           queue_.get_entries().size() < workers_.get_max_batch_size();
+    timing.due_time += scale_duration(excess, is_spread ? kNominalPostponedFraction : 1);
   }
 }
 
@@ -254,7 +267,7 @@ const std::vector<RequestPlanner::Invitation>& RequestPlanner::invite_robots(Bra
     return invitations_;
   }
   next_invitation_time_ = now + batch_interval_ / 2;
-  const std::size_t max_size = workers_.get_max_batch_size();
+  const std::size_t max_size = get_size_limit();
   const std::size_t queue_size = queue_.get_entries().size();
   collect_candidates(now);
   const auto due_count = std::ranges::count_if(
@@ -315,8 +328,7 @@ BrainTime RequestPlanner::get_batch_start_time() const {
            std::max(request.arrival_time, idle_time) +
                (request.coverage > 0ns ? batch_interval_ / 2 : request.min_margin);
   };
-  const bool should_wait = !awaited_robots_.empty() &&
-                           entries.size() < workers_.get_max_batch_size() &&
+  const bool should_wait = !awaited_robots_.empty() && entries.size() < get_size_limit() &&
                            std::ranges::all_of(entries, can_wait);
   if (should_wait) {
     return invited_batch_time_ + late_request_timeout_;

@@ -40,6 +40,10 @@ class RequestPlanner {
 
   // Chooses the robots of the next batch, unless they are chosen. Valid until the next call.
   const std::vector<Invitation>& invite_robots(BrainTime now);
+  // A batch outlasts the period of working robots only if the demand needs its size.
+  [[nodiscard]] std::size_t get_size_limit() const {
+    return std::min(size_limit_, workers_.get_max_batch_size());
+  }
   // Until this time, an idle worker waits for more requests.
   [[nodiscard]] BrainTime get_batch_start_time() const;
   [[nodiscard]] BrainTime get_next_deadline() const { return next_invitation_time_; }
@@ -74,6 +78,7 @@ class RequestPlanner {
   const WorkerPool& workers_;
   const RequestQueue& queue_;
   std::size_t batch_size_ = 1;  // At which the workers keep up with the demand.
+  std::size_t size_limit_ = SIZE_MAX;
   Duration batch_time_{};
   Duration likely_batch_time_{};
   Duration late_batch_time_{};

@@ -219,11 +219,18 @@ FinishedBatch WorkerPool::finish_batch(BrainTime now, std::size_t worker_index,
   return batch;
 }
 
-// With samples this far apart, chunks would expire before three of them have confirmed a shift.
 bool WorkerPool::is_shift_urgent(const FinishedBatch& batch) const {
+  // The running batches confirm a slowdown if they are late too.
+  const BrainTime now = batch.start_time + batch.duration;
+  const auto late_count = std::ranges::count_if(workers_, [&](const Worker& worker) {
+    return worker.batch && now > worker.batch->late_time;
+  });
+  if (now > batch.late_time && late_count >= 2 && 2 * late_count >= std::ssize(workers_)) {
+    return true;
+  }
+  // With samples this far apart, chunks would expire before three of them have confirmed a shift.
   const Duration interval = cost_model_.predict_time(batch.size) / std::ssize(workers_);
-  return batch.duration < batch.hang_timeout &&
-         2 * interval > scale_duration(horizon_, kHangFractionOfHorizon);
+  return !batch.is_overdue() && 2 * interval > scale_duration(horizon_, kHangFractionOfHorizon);
 }
 
 // A policy may skip its model for an idle robot, so only requests of the same kind are compared.

@@ -86,6 +86,8 @@ class WorkerPool {
   [[nodiscard]] double compute_nominal_capacity_hz(BrainTime now) const;
   // The part of the nominal capacity that needs no batch larger than those that have run.
   [[nodiscard]] double compute_proven_capacity_hz(BrainTime now) const;
+  // The most efficient size whose batch takes at most `max_time`, or 1.
+  [[nodiscard]] std::size_t find_batch_size(Duration max_time) const;
   // The batch size, up to policy.max_batch, at which the most robots keep their coverage.
   [[nodiscard]] std::size_t get_max_batch_size() const { return max_batch_size_; }
   // When the next worker is idle, at the earliest `now`. BrainTime::max() if is_stalled().
@@ -126,8 +128,6 @@ class WorkerPool {
   [[nodiscard]] BatchVerdict judge_batch(BrainTime now, const FinishedBatch& batch,
                                          BatchOutcome outcome) const;
   [[nodiscard]] bool is_shift_urgent(const FinishedBatch& batch) const;
-  // The most efficient size whose batch takes at most `max_time`, or 1.
-  [[nodiscard]] std::size_t find_batch_size(Duration max_time) const;
   [[nodiscard]] double compute_throughput_hz(BrainTime now, std::size_t batch_size) const;
   void update_max_batch_size();
 

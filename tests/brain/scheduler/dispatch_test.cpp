@@ -182,7 +182,7 @@ TEST_F(DispatchTest, AtThePacketLimitSendsNoCopiesAndOpensNone) {
   fields.set_extra_reply_count(1);
   start_robots(20);
   for (const bool is_at_limit : {false, true, false}) {
-    core->set_driver_limits({.capacity_hz = is_at_limit ? 300.0 : 3000.0});
+    core->set_driver_limits({.capacity_hz = is_at_limit ? 190.0 : 3000.0});
     run_for(3s);
     reset_counts();
     proto::UplinkMessage message = make_request(robots[1]);
@@ -201,6 +201,35 @@ TEST_F(DispatchTest, AtThePacketLimitSendsNoCopiesAndOpensNone) {
   }
 }
 
+TEST_F(DispatchTest, SendsCopiesAtThePacketLimitWhileTheMinimumRatesFitTwice) {
+  start_robots(20);
+  core->set_driver_limits({.capacity_hz = 300});
+  run_for(3s);
+  proto::ChunkRequest fields;
+  fields.set_extra_reply_count(1);
+  send_request(1, fields);
+  run_for(100ms);
+  EXPECT_EQ(robots[1].chunk_count, 2);
+  EXPECT_TRUE(robots[1].replies.at(0).chunk().schedule().is_at_packet_limit());
+}
+
+TEST_F(DispatchTest, BacklogFormsNoBatchThatOutlastsThePeriod) {
+  batch_base = 20ms;
+  per_robot = 5ms;
+  update_config({}, /*max_batch=*/32);
+  start_robots(10);
+  run_for(3s);
+  batch_sizes.clear();
+  for (int index = 0; index < 30; ++index) {
+    Robot& robot = add_robot();
+    robot.activity = proto::ACTIVITY_IDLE;
+    robot.min_period = 800ms;
+    send_message(robot, make_request(robot));
+  }
+  run_for(400ms);
+  EXPECT_THAT(std::ranges::max(batch_sizes), testing::AllOf(testing::Ge(12), testing::Le(18)));
+}
+
 TEST_F(DispatchTest, AtThePacketLimitFewShedRobotsAreAskedToProbeTheirStandbys) {
   core->set_driver_limits({.capacity_hz = 200});
   start_robots(200);
@@ -217,6 +246,37 @@ TEST_F(DispatchTest, AtThePacketLimitFewShedRobotsAreAskedToProbeTheirStandbys) 
   }
   EXPECT_GT(refusal_count, 1000);
   EXPECT_THAT(offer_count, testing::AllOf(testing::Gt(0), testing::Le(20)));
+}
+
+class ThreeWorkerTest : public DispatchTest {
+ protected:
+  ThreeWorkerTest() : DispatchTest(/*worker_count=*/3) {}
+
+  [[nodiscard]] std::ptrdiff_t count_evicted_robots() const {
+    return std::ranges::count_if(robots, [](const Robot& robot) {
+      return std::ranges::any_of(robot.replies, [](const proto::DownlinkMessage& reply) {
+        return (reply.has_chunk() ? reply.chunk().schedule() : reply.go_local().schedule())
+                   .handover() == proto::RequestSchedule::HANDOVER_IF_CAPACITY;
+      });
+    });
+  }
+};
+
+TEST_F(ThreeWorkerTest, SlowdownAsksTheExcessRobotsToMoveForOneHorizon) {
+  update_config({.min_rate_hz = 2}, /*max_batch=*/8);
+  batch_base = 14ms;
+  per_robot = 10ms;
+  start_robots(20);
+  run_for(5s);
+  EXPECT_EQ(count_evicted_robots(), 0);
+  batch_base *= 3;
+  per_robot *= 3;
+  run_for(500ms);
+  EXPECT_THAT(count_evicted_robots(), testing::AllOf(testing::Ge(9), testing::Le(15)));
+  run_for(3s);
+  reset_counts();
+  run_for(1s);
+  EXPECT_EQ(count_evicted_robots(), 0);
 }
 
 class TwoWorkerTest : public DispatchTest {
