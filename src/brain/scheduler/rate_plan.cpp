@@ -93,9 +93,9 @@ RequestRates plan_rates(const std::vector<RobotService*>& robots,
         return active_count == 0 || fits({rate_hz, get_min_idle_hz(rate_hz)}, 0);
       });
   // An idle robot learns of a lower rate only with its next reply, so the idle rate leaves capacity
-  // for one standard deviation more active robots.
+  // for half a standard deviation more active robots.
   const double idle_fraction = 1 - active_count / std::max(1.0, static_cast<double>(robots.size()));
-  const double reserved_count = std::sqrt(active_count * idle_fraction);
+  const double reserved_count = std::sqrt(active_count * idle_fraction) / 2;
   const double max_idle_hz = std::clamp(active_hz, minimum.idle_hz, nominal.idle_hz);
   const double min_idle_hz = active_count > 0 ? get_min_idle_hz(active_hz) : minimum.idle_hz;
   const double idle_hz = find_highest_rate(min_idle_hz, max_idle_hz, [&](double rate_hz) {
