@@ -9,7 +9,7 @@
 #include "ledger/recovery/site_records.h"
 #include "ledger/replica/offline.h"
 #include "ledger/replica/replica_store.h"
-#include "ledger/state/state_records.h"
+#include "ledger/state/record_counts.h"
 #include "proto/admin.pb.h"
 #include "raft/types.h"
 #include "server/data_directory.h"
@@ -108,7 +108,7 @@ struct BackupSummary {
   proto::BackupHeader header;
   raft::LogPosition position;
   proto::SiteRecord site_record;
-  std::map<KeyPrefix, std::uint64_t> record_counts;
+  RecordCounts record_counts;
 };
 
 // Reads the whole file. Fails unless this build can restore it.
@@ -148,53 +148,11 @@ Result<BackupSummary> verify_backup(const std::string& path) {
   return summary;
 }
 
-// Each submitted task is open, picked, failed or cancelled, and a purge lowers none of these
-// counts. A task that a recovery has recreated can raise the sum.
-Result<> check_task_count(const std::string& path, BackupSummary backup) {
-  const proto::SiteRecord& record = backup.site_record;
-  auto& counts = backup.record_counts;
-  const std::uint64_t picked_count = counts[KeyPrefix::kClosedTask] -
-                                     counts[KeyPrefix::kFailedIndex] -
-                                     counts[KeyPrefix::kCancelledIndex] +
-                                     record.purged_pick_count() + record.retained_pick_count();
-  const std::uint64_t task_count = counts[KeyPrefix::kOpenTask] + picked_count +
-                                   record.failed_count() + record.cancelled_count();
-  if (task_count < record.submitted_count()) {
-    return Error{fmt::format(
-        "{} accounts for {} tasks, but has submitted_count={}: its replica has lost records", path,
-        task_count, record.submitted_count())};
-  }
-  return {};
-}
-
-// A lost cancellation or failure leaves its task open, which hides a lost task from
-// check_task_count. From ledger version 3 on each has an event; before, nothing was purged.
-Result<> check_transition_count(const std::string& path, BackupSummary backup) {
-  const proto::SiteRecord& record = backup.site_record;
-  auto& counts = backup.record_counts;
-  const bool has_events = record.format_version() >= kLedgerVersion3;
-  const std::uint64_t actual_count =
-      has_events ? counts[KeyPrefix::kEvent] + record.last_purged_event().sequence()
-                 : counts[KeyPrefix::kFailedIndex] + counts[KeyPrefix::kCancelledIndex];
-  const std::uint64_t expected_count =
-      has_events ? record.event_count() : record.failed_count() + record.cancelled_count();
-  if (actual_count < expected_count) {
-    return Error{fmt::format("{} accounts for {} of {} {}: its replica has lost records", path,
-                             actual_count, expected_count,
-                             has_events ? "task events" : "failed or cancelled tasks")};
-  }
-  return {};
-}
-
 Result<> check_completeness(const std::string& path, const BackupSummary& backup) {
-  const auto entry = backup.record_counts.find(KeyPrefix::kTombstone);
-  if (const std::uint64_t count = entry != backup.record_counts.end() ? entry->second : 0;
-      count < backup.site_record.tombstone_count()) {
-    return Error{fmt::format("{} holds {} of {} purged ids: its replica has lost records", path,
-                             count, backup.site_record.tombstone_count())};
+  if (const auto result = check_record_counts(backup.site_record, backup.record_counts); !result) {
+    return Error{fmt::format("{} {}: its replica has lost records", path, result.error().message)};
   }
-  RETURN_IF_ERROR(check_task_count(path, backup));
-  return check_transition_count(path, backup);
+  return {};
 }
 
 // Returns once the clock can no longer yield the same generation.
