@@ -1,6 +1,6 @@
 """Runs jobs in parallel, longest first, and reports each one when it ends.
 
-A job that depends on the wall clock has its own cores and network namespace. Every other job
+A job that depends on the wall clock has its own cores, network and processes. Every other job
 is a batch job. It runs under SCHED_IDLE, so it gets only the time that the former leave unused.
 """
 
@@ -16,6 +16,11 @@ from pathlib import Path
 POLL_INTERVAL_S = 0.1
 # Batch jobs have phases with only one thread.
 BATCH_THREADS_PER_CORE = 1.25
+# A brain looks for other brains in /proc, so a job must not see the processes of another. The shell
+# stays as process 1 of the namespace, and reaps orphans. libfaketime names files in /dev/shm after
+# process ids, which repeat between the namespaces.
+NAMESPACE_LAUNCHER = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child", "bash", "-c",
+                      'ip link set lo up && mount -t tmpfs tmpfs /dev/shm && "$@"; exit $?', "bash"]
 MAX_LINE_LENGTH = 300
 FAILURE_LINE = re.compile(
     r"^(error:|FAILED|ERROR) | error: |^\s+\d+ - .* \((Failed|Timeout|Sub|SEG|Not Run)")
@@ -123,8 +128,7 @@ class JobQueue:
         core_count = self._get_core_count(job)
         if job.has_own_cores:
             cores, self._free_cores = self._free_cores[:core_count], self._free_cores[core_count:]
-            launcher = ["taskset", "--cpu-list", ",".join(map(str, cores)), "unshare", "--net",
-                        "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
+            launcher = ["taskset", "--cpu-list", ",".join(map(str, cores)), *NAMESPACE_LAUNCHER]
         else:
             cores, launcher = [], ["chrt", "--idle", "0", "ionice", "--class", "idle"]
             self._free_thread_count -= core_count

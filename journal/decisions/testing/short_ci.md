@@ -45,6 +45,8 @@ What went wrong:
 
 - **`nice` did nothing between shells.** With autogroups, Linux gives each session an equal share. The batch jobs of a run got 3.4 cores beside eight other
   busy sessions, and a wall-clock job in the same session would have shared that. Each wall-clock job now has its own session. A run still needs an otherwise idle host to be quick.
+- **A network namespace was not enough.** The policy's isolation looks for other brains in `/proc`, so a brain of another job stopped the worker
+  of two unit tests. Each job now has a PID namespace too, and those tests run alone.
 - **A wide batch job blocked the queue** while it waited for ten free threads. A batch job now starts when one is free.
 
 ## What runs only in the full run
