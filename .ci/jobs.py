@@ -158,13 +158,14 @@ def create_source_check_jobs(base_commit: str | None) -> Iterator[Job]:
     yield Job("models", ["scripts/check_models.sh", *selection], core_count=4)
 
 
-def create_random_test_jobs() -> Iterator[Job]:
+def create_random_test_jobs(is_full: bool) -> Iterator[Job]:
     for stage, script, core_count in (
             ("seeds", "build/release/bin/fleetsim fuzz --seeds 1-3000 --max-failures 3000", 4),
             ("sweep", "benchmarks/workload_sweep/run.py --seeds 1-300", 6)):
         yield Job(stage, create_checked_command(stage, f'{script} --jobs "$FLEETBRAIN_JOBS"'),
                   [BUILD], core_count=core_count)
-    yield Job("decoders", ["scripts/run_fuzzers.sh", "--fixed"], ["build/fuzz"], core_count=3)
+    script = "scripts/run_fuzzers.sh --fixed\n" + "scripts/run_fuzzers.sh 20" * is_full
+    yield Job("decoders", create_shell_command(script), ["build/fuzz"], core_count=3)
 
 
 def create_end_to_end_jobs() -> Iterator[Job]:
@@ -193,6 +194,6 @@ def create_jobs(is_full: bool) -> list[Job]:
         *create_case_jobs(is_full),
         *create_upgrade_jobs(is_full),
         *create_scenario_jobs(is_full),
-        *create_random_test_jobs(),
+        *create_random_test_jobs(is_full),
         *create_end_to_end_jobs(),
     ]

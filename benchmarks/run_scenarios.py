@@ -54,9 +54,17 @@ def format_value(value: Any) -> str:
 
 
 def describe_failure(report: dict[str, Any]) -> str:
-    promises = sorted({violation["promise"] for violation in report.get("violations", ())})
+    violations = report.get("violations", ())
+    promises = sorted({violation["promise"] for violation in violations})
+    # P5 covers both delays and lost tasks, so each kind of its violations is named.
+    details = {re.sub(r"\d", "", violation["message"]):
+               "P5 at {time_s:.3f} s: {message}".format(**violation)
+               for violation in violations if violation["promise"] == "P5"}
+    if report.get("tasks_lost"):
+        details["tasks_lost"] = f"tasks_lost={report['tasks_lost']}"
     return (f"exit status {report['exit_status']} [{' '.join(promises)}] " +
-            "; ".join([*report.get("errors", ()), *report.get("missed_limits", ())]))
+            "; ".join([*details.values(), *report.get("errors", ()),
+                       *report.get("missed_limits", ())]))
 
 
 def parse_arguments() -> argparse.Namespace:

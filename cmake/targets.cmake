@@ -86,24 +86,16 @@ function(fleetbrain_batch_test_sources target)
 endfunction()
 
 # Defines the GoogleTest program bin/<name>_test, linked to ARGN, with the CTest label <name>.
-# The tests that match the GoogleTest filter after SERIAL run while no other test does.
 function(fleetbrain_add_test name)
-  cmake_parse_arguments(PARSE_ARGV 1 test "" SERIAL "")
-  fleetbrain_add_executable(${name}_test ${test_UNPARSED_ARGUMENTS} GTest::gmock GTest::gtest_main)
+  fleetbrain_add_executable(${name}_test ${ARGN} GTest::gmock GTest::gtest_main)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_compile_definitions(${name}_test PRIVATE
     FLEETBRAIN_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
   if(FLEETBRAIN_UNITY_BUILD)
     fleetbrain_batch_test_sources(${name}_test)
   endif()
-  set(options DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES
-              PROPERTIES LABELS ${name} TIMEOUT 600)
-  if(test_SERIAL)
-    gtest_discover_tests(${name}_test TEST_FILTER -${test_SERIAL} ${options})
-    gtest_discover_tests(${name}_test TEST_FILTER ${test_SERIAL} ${options} RUN_SERIAL ON)
-  else()
-    gtest_discover_tests(${name}_test ${options})
-  endif()
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES
+                       PROPERTIES LABELS ${name} TIMEOUT 600)
 endfunction()
 
 # Defines the CTest test `name`, which runs pytest with ARGN. It counts as several jobs, because it

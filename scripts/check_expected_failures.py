@@ -17,6 +17,8 @@ from pathlib import Path
 
 # No entry can allow a violation of another promise, an error, an abort or a lost task.
 LIVENESS_PROMISES = ("P4", "P5", "P8")
+# P5 also promises that no task is lost, so only these two of its violations concern liveness.
+LIVENESS_VIOLATION = re.compile(r"P[48] at |P5 at .*( late chunks of | beyond its backoff )")
 # A cluster that never recovers needs an entry of its own, although it is reported under P4.
 PERMANENT_FAILURE = "no recovery after the faults"
 CASE_VERDICTS = ("FAIL", "ERROR")
@@ -70,10 +72,11 @@ def read_entries(list_path: Path, stage: str) -> tuple[list[Entry], float]:
 
 
 def split_findings(reason: str) -> list[str]:
-    """Returns the promise of each violation, and the whole text of every other finding."""
+    """Returns the promise of each violation of liveness, and the whole text of other findings."""
+    findings = reason.split(" | ")
     if scenario := re.fullmatch(r"exit status [13] \[(.*?)\] ?(.*)", reason):
-        return [*scenario[1].split(), *filter(None, scenario[2].split("; "))] or [reason]
-    return [re.sub(r"^(P\d) at .*", r"\1", finding) for finding in reason.split(" | ")]
+        findings = [*scenario[1].split(), *filter(None, scenario[2].split("; "))] or [reason]
+    return [finding[:2] if LIVENESS_VIOLATION.match(finding) else finding for finding in findings]
 
 
 def compute_max_count(mean_count: float) -> int:

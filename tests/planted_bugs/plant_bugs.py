@@ -20,6 +20,7 @@ from source_copy import (BuildError, Edit, SourceCopy, SourceCopyPool,  # noqa: 
                          compute_edited_texts, get_job_count, list_changed_paths)
 
 JOBS_PER_COPY = 4
+SIMULATOR_DIRECTORIES = ("src/sim/checker/", "src/sim/fuzz/")
 MAX_MESSAGE_LENGTH = 110
 # A failure to recover after the faults does not count for a bug that loses data.
 SAFETY_FINDINGS = r"^(?!P4|no convergence|CHECK)"
@@ -50,7 +51,11 @@ def select_affected_bugs(bugs: list[Bug], commit: str) -> list[Bug]:
     old_catalog = subprocess.run(["git", "show", f"{commit}:tests/planted_bugs/bugs.toml"],
                                  cwd=REPOSITORY, capture_output=True, text=True, check=False).stdout
     old_bugs = [Bug(**fields) for fields in tomllib.loads(old_catalog).get("bugs", ())]
+    has_new_checker = any(path.startswith(SIMULATOR_DIRECTORIES) for path in changed_paths)
+    has_new_tests = any(path.startswith("tests/raft/") for path in changed_paths)
+    changed_targets = {"fleetsim": has_new_checker, "raft_test": has_new_tests}
     return [bug for bug in bugs if bug not in old_bugs or
+            any(changed_targets.get(get_target(detector)) for detector in bug.detectors) or
             changed_paths & compute_edited_texts(bug.edits, REPOSITORY).keys()]
 
 
@@ -124,7 +129,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--check-edits", action="store_true",
                         help="only check that every edit still applies")
     parser.add_argument("--affected", metavar="COMMIT",
-                        help="only the bugs whose entry or edited files differ from COMMIT")
+                        help="only the bugs whose entry, files or detector differ from COMMIT")
     parser.add_argument("--seed-count", type=int, default=10000,
                         help="the most seeds that a simulation may use to catch a bug")
     parser.add_argument("--jobs", type=int, default=get_job_count())

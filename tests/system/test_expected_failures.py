@@ -55,6 +55,12 @@ def run_checker(directory: Path, stage: str, command: list[str],
     ("seeds", "seed 1", "P4 at 3.000 s: late | tasks_unfinished = 1 (at most 0)", False),
     ("seeds", "seed 9", "P4 at 3.000 s: late | tasks_unfinished = 1 (at most 0)", True),
     ("seeds", "seed 1", "P4 at 164.000 s: no recovery after the faults: no leader", False),
+    ("seeds", "seed 1", "P5 at 3.000 s: brain=0 sent 9 late chunks of 90 within 1 s", True),
+    ("seeds", "seed 1", "P5 at 3.000 s: the task was accepted and is not in the final read", False),
+    ("scenarios", "limits/c.toml seed 1",
+     "exit status 3 [P5] P5 at 3.000 s: brain=0 sent 9 late chunks of 90 within 1 s", True),
+    ("scenarios", "limits/c.toml seed 1",
+     "exit status 3 [P5] P5 at 3.000 s: the task was created twice, so it was lost once", False),
     ("seeds", "seed 1", "the process ended with signal 6", False),
     ("sweep", "seed 1", "P4 at 3.0 s: late", False),
     ("cases", "open_bug", "FAIL", True),
@@ -70,7 +76,7 @@ def test_allows_only_listed_findings(tmp_path: Path, stage: str, name: str, reas
 @pytest.mark.parametrize("seed_count, max_count", [(300, 4), (3000, 15)])
 def test_limits_the_count_of_failed_seeds(tmp_path: Path, seed_count: int, max_count: int) -> None:
     for count in (max_count, max_count + 1):
-        output = "seed 1 failed: P5 at 1.000 s: late\n" * count + f"{count} of {seed_count}"
+        output = "seed 1 failed: P4 at 1.000 s: late\n" * count + f"{count} of {seed_count}"
         assert run_checker(tmp_path, "seeds", ["echo", output]).returncode == count - max_count
 
 

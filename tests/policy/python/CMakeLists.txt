@@ -1,2 +1,2 @@
-# A brain that another test starts would stop the worker of an IsolatedFileSystemTest.
-fleetbrain_add_test(python_policy fleetbrain::python_policy SERIAL IsolatedFileSystemTest.*)
+fleetbrain_add_test(python_policy fleetbrain::python_policy)
+set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${CMAKE_CURRENT_SOURCE_DIR}/serial_tests.cmake)
