@@ -60,7 +60,7 @@ void raise_capacities(const std::vector<Supplier>& suppliers, double total_hz,
 
 // The capacity of `brains` on which the site can count.
 double compute_supply_hz(const BrainTotals& brains) {
-  return brains.compute_available_hz(kZoneFillLoad) / kZoneFillLoad;
+  return brains.compute_available_hz(kScalingLoad) / kScalingLoad;
 }
 
 // Keeps the time since which a condition has held.
@@ -215,14 +215,16 @@ void ScalingAdvisor::record_sample(BrainTime now, const PoolView& pool,
   // Each zone is asked for the most that any of these plans needs from it. The first one keeps the
   // request to a failed zone, so that it can recover.
   std::vector<double> capacities_hz(ordered_requests.size());
-  raise_capacities(unlimited, demand_hz / kZoneFillLoad - listed_hz, capacities_hz);
-  raise_capacities(without_failed, demand_hz / kZoneFillLoad - listed_hz, capacities_hz);
-  raise_capacities(without_unreachable, demand_hz - listed_hz, capacities_hz);
+  raise_capacities(unlimited, demand_hz / kScalingLoad - listed_hz, capacities_hz);
+  raise_capacities(without_failed, demand_hz / kScalingLoad - listed_hz, capacities_hz);
   const double min_demand_hz = demand_hz * config.control.min_rate_hz / config.control.rate_hz;
+  // Most outages end before a replacement has started, so the first step restores only half the
+  // rate.
+  raise_capacities(without_unreachable, (demand_hz + min_demand_hz) / 2 - listed_hz, capacities_hz);
   for (std::size_t lost_index = 0; lost_index < capacities_hz.size(); ++lost_index) {
     std::vector<Supplier> remaining = without_failed;
     remaining[lost_index].max_capacity_hz = 0;
-    raise_capacities(remaining, min_demand_hz / kZoneFillLoad - listed_hz, capacities_hz);
+    raise_capacities(remaining, min_demand_hz / kScalingLoad - listed_hz, capacities_hz);
   }
   for (std::size_t index = 0; index < capacities_hz.size(); ++index) {
     ordered_requests[index]->capacity_hz = capacities_hz[index];

@@ -81,7 +81,7 @@ bool can_return_home(const PoolView& pool, const BrainView& source, bool leaves_
   const double demand_hz =
       (home.placed_count + 1) * pool.get_robot_demand_hz() + home.totals.other_demand_hz;
   const double max_load =
-      std::max(kZoneFillLoad * (1 + 2 * kZoneHysteresis), source.get_mean_load());
+      std::max(kScalingLoad * (1 + 2 * kZoneHysteresis), source.get_mean_load());
   return demand_hz < max_load * home.totals.capacity_hz ||
          (leaves_zone && count_excess_robots(pool, home) < 2 * count_tolerated_robots(pool, home));
 }

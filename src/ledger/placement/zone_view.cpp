@@ -14,7 +14,7 @@ constexpr double kRateIncreaseHz = 1.4;
 constexpr Duration kIdleDoublingTime = 3s;
 constexpr Duration kMaxBurstDuration = 250ms;
 // Above the load that an autoscaler keeps.
-constexpr double kShortageLoad = (kZoneFillLoad + 1) / 2;
+constexpr double kShortageLoad = (kScalingLoad + 1) / 2;
 
 double compute_limit_hz(const ZoneView& zone, double load) {
   return std::min(zone.totals.compute_available_hz(load), zone.max_allotted_hz);

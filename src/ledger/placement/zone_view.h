@@ -8,8 +8,12 @@
 
 namespace fleetbrain {
 
-// A zone is filled to this load before a farther one is used, and an autoscaler aims for it.
-inline constexpr double kZoneFillLoad = 0.87;
+// A zone is filled to this load before a farther one is used. Above it, request rates start to
+// fall.
+inline constexpr double kZoneFillLoad = 0.8;
+// The load that a site's desired brains carry. An autoscaler keeps the highest recent count, so the
+// mean load is lower.
+inline constexpr double kScalingLoad = 0.87;
 
 // Sums over brains that report to a site and can serve.
 struct BrainTotals {

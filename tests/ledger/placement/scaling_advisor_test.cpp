@@ -6,7 +6,7 @@ namespace {
 class ScalingAdvisorTest : public ZoneHarness {
  protected:
   // The joined brains that carry the present demand at `load`, beside the home zone.
-  [[nodiscard]] double count_required_brains(double load = kZoneFillLoad) const {
+  [[nodiscard]] double count_required_brains(double load = kScalingLoad) const {
     return kRobotCount * robot_demand_hz / load / kBrainCapacityHz - kHomeBrainCount;
   }
 };
@@ -53,7 +53,7 @@ TEST_F(ScalingAdvisorTest, KeepsAReserveForTheLossOfAZone) {
   run_for(30s);
   EXPECT_NEAR(get_desired_count("near"), count_required_brains(), 0.1);
   // min_rate_hz is half of rate_hz.
-  EXPECT_NEAR(get_desired_count("far"), count_required_brains(2 * kZoneFillLoad), 0.1);
+  EXPECT_NEAR(get_desired_count("far"), count_required_brains(2 * kScalingLoad), 0.1);
 }
 
 TEST_F(ScalingAdvisorTest, AsksAnotherZoneIfOneDoesNotGrow) {
@@ -78,7 +78,7 @@ TEST_F(ScalingAdvisorTest, ReplacesAnUnreachableZoneInTwoSteps) {
   run_for(30s);
   stop_zone("near");
   run_for(10s);
-  EXPECT_NEAR(get_desired_count("far"), count_required_brains(1), 0.2);
+  EXPECT_NEAR(get_desired_count("far"), count_required_brains(10 / 7.5), 0.2);
   join_brains({"far", 200ms}, 2);
   run_for(40s);
   EXPECT_NEAR(get_desired_count("far"), count_required_brains(), 0.2);
