@@ -1,0 +1,31 @@
+# The brains that a site desires
+
+## Problem
+
+Brains lower rates instead of queueing, so no queue length shows an overload. An autoscaler needs a count for each zone, early enough
+for a start delay of 20 s or more. It keeps the highest count of the last 30 s, so it pays for every peak of a noisy estimate.
+
+All figures are single runs of seed 1 in virtual time. Other parts of the product changed between them.
+
+## Which zones to ask
+
+| Option | `edge_cloud_jpeg` | Verdict |
+|---|---|---|
+| The nearest zone for everything, and the next one in full when it is cut off | 8.17 Hz on 565 workers | The far region had shrunk when the near one was lost, and its replacement arrived as the 30 s outage ended |
+| Zones within one request period share the request. A lost one is replaced up to a load of 1 | 8.85 Hz on 478 workers | The replacement still arrived 4 s before the end, and was billed for about 55 s |
+| The same, replaced first only up to the mean of `min_rate_hz` and `rate_hz` | See [the measurements](../../measurements/zones.md) | Chosen |
+
+The reserve covers the loss of any zone of joining brains. It does not cover the home zone, whose loss also takes the ledger.
+
+## The trend
+
+A slope counts only if the demand has risen from each of four windows to the next. A step then gives no slope.
+
+| Version | `daily_ramp`: workers, Hz | Finding |
+|---|---|---|
+| Windows of 4 s, a lead of 35 s, load 0.85 | 59.6, 9.54 | The forecast swung between 2,600 and 4,000 Hz for a demand of 1,700 |
+| A measured lead, load 0.87 | 61.6, 9.16 | Queued tasks counted as a trend, and asked for 72 brains. The lead fell to 6 s, because brains of earlier requests arrived |
+| Windows of 8 s, and 4 s only in a shortage; a lead that falls slowly | 52.9, 9.43 | The start of the fleet plus noise still passed as a trend |
+| Each rise must exceed the Poisson noise; the queue is added after the trend | 51.8, 9.50 | Chosen |
+
+The second and third rows are with 256-byte observations.
