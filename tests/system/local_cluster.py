@@ -22,6 +22,8 @@ TIMEOUT_S = 60.0
 PR_SET_PDEATHSIG = 1
 EPHEMERAL_RANGE_PATH = Path("/proc/sys/net/ipv4/ip_local_port_range")
 PORT_MARGIN = 200
+# Chromium refuses to connect to some ports, such as 5061. The highest of them is 10080.
+MIN_PORT = 10081
 
 Value = TypeVar("Value")
 
@@ -56,7 +58,7 @@ def choose_base_port() -> int:
     other ports gets an ephemeral one.
     """
     first_port, last_port = map(int, EPHEMERAL_RANGE_PATH.read_text().split())
-    ports = set(range(1024 + PORT_MARGIN, 65536 - PORT_MARGIN))
+    ports = set(range(MIN_PORT + PORT_MARGIN, 65536 - PORT_MARGIN))
     for bound_port in read_wildcard_ports():
         ports.difference_update(range(bound_port - PORT_MARGIN, bound_port + PORT_MARGIN + 1))
     ephemeral_ports = range(first_port - PORT_MARGIN, last_port + PORT_MARGIN + 1)

@@ -57,7 +57,7 @@ What went wrong:
 | The two design points, on five seeds | About 2,400 s for one run of the smaller | None |
 | clang-tidy | | The affected units of the unity build: at most 118, in place of each file |
 | Unit tests under ThreadSanitizer | 1,900 s | Without the 630 s of programs that start no thread |
-| Planted bugs | | Those whose entry or edited files have changed |
+| Planted bugs | 38 minutes for 20 of the 39 | Those whose entry, edited files or detector have changed |
 
 The builds take 47 CPU minutes with ASan and UBSan, 22 with TSan, and 9.5 for release 0.4.0. 3,000 fuzzer seeds take 8.
 
@@ -69,7 +69,9 @@ The builds take 47 CPU minutes with ASan and UBSan, 22 with TSan, and 9.5 for re
 - **The rate hid a real fault on its first day.** A cluster that never recovers is reported under P4 too, and seeds 1607 and 2615 passed as known. Such a seed now needs its own entry.
 - **A report listed only the earliest 1,000 violations,** so allowed ones of P4 could hide a later one of P3. It now lists that many of each promise.
 - **No job is repeated** after a failure, also not after a failed precondition: `ERROR` can be a crashed brain.
+- **P5 also promises that no task is lost,** which the first version of the checker allowed with the rest of P5. A review by another model found it. Only late chunks and waiting tasks count now.
 
+A dashboard test failed once because its cluster had drawn port 5061, which Chromium refuses. Clusters now use ports above 10080.
 `refused_copy_of_saved_task` once ended without a 429. In 13 runs, ten of them at once, each saw 12 to 20 within its first 35 s, so it is unchanged.
 
 ## Planted faults
