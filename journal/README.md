@@ -17,18 +17,24 @@ What was tried, with its numbers, including failures and wrong guesses. [`docs/`
 - [Isolating a robot whose input makes the policy fail](decisions/brain/fault_isolation.md)
 - [Held idle arms](decisions/brain/idle_hold.md)
 - [How many late chunks violate P5](decisions/brain/late_chunk_limit.md)
+- [Lost chunks, and the regressions of the late start](decisions/brain/lost_chunks.md)
 - [Overload by small packets](decisions/brain/packet_overload.md)
 - [The packet path: MTU, speed and its limit](decisions/brain/packet_path.md)
 - [Scheduling and failover: what each mechanism gains](decisions/brain/scheduling.md)
+- [Timing margins: the last misses of the late start](decisions/brain/timing_margins.md)
+- [Porting the brain's timing rules from commit 1cf4112a](decisions/brain/timing_port.md)
 
 ## Ledger
 
 - [One rule for restores](decisions/ledger/assignment_hold.md)
+- [Two histories: suspend, and let an operator choose](decisions/ledger/choice_of_history.md)
 - [The consensus core](decisions/ledger/consensus_core.md)
 - [Permits and picks that a leader cannot see](decisions/ledger/erased_picks.md)
 - [One history through restores and forced recoveries](decisions/ledger/histories.md)
 - [Ledger write throughput](decisions/ledger/ledger_throughput.md)
 - [Old disks after a member change](decisions/ledger/old_disks_and_membership.md)
+- [Permanent ids](decisions/ledger/permanent_ids.md)
+- [Records in checksummed files](decisions/ledger/record_files.md)
 - [The recovery rule](decisions/ledger/recovery_rule.md)
 - [Replica storage, snapshots and routing](decisions/ledger/replica_storage.md)
 - [Retention](decisions/ledger/retention.md)
@@ -41,8 +47,10 @@ What was tried, with its numbers, including failures and wrong guesses. [`docs/`
 - [The contention model](decisions/link/contention_model.md)
 - [Repairing fragment loss](decisions/link/fragment_repair.md)
 - [Frames that fit the link](decisions/link/image_compression.md)
+- [Telling jitter from congestion](decisions/link/jitter_and_congestion.md)
 - [The brain sets the start time](decisions/link/late_start.md)
 - [Link control](decisions/link/link_control.md)
+- [Judging a path by its chunks](decisions/link/path_state.md)
 - [Margin on P4](decisions/link/recovery_margin.md)
 - [The robot's start delay, failover and continuity](decisions/link/robot_session.md)
 
@@ -52,16 +60,19 @@ What was tried, with its numbers, including failures and wrong guesses. [`docs/`
 - [What the dashboard knows after a leader change](decisions/operations/dashboard_state.md)
 - [The HTTP client stays on Beast](decisions/operations/http_client.md)
 - [Layout, names and build time](decisions/operations/layout.md)
+- [Deleting the code for old programs](decisions/operations/old_programs.md)
 - [The audit log, host names and secret rotation](decisions/operations/operator_access.md)
 - [Peer transport, timers and timestamps](decisions/operations/server_transport.md)
 - [Upgrades, and commands that reported a false success](decisions/operations/upgrades.md)
 
 ## Placement
 
+- [The brains that a site desires](decisions/placement/autoscaling.md)
 - [Telling an idle arm of a task](decisions/placement/idle_assignment.md)
 - [Placement without a global master](decisions/placement/placement.md)
 - [Placement by demand, and task assignment that levels load](decisions/placement/task_leveling.md)
 - [Labels, groups and urgent tasks](decisions/placement/task_routing.md)
+- [Zones](decisions/placement/zones.md)
 
 ## Policy
 
@@ -88,6 +99,8 @@ What was tried, with its numbers, including failures and wrong guesses. [`docs/`
 - [Real runs: one director, and what separate machines showed](decisions/testing/real_runs.md)
 - [Regression scenarios that still detect their faults](decisions/testing/regression_scenarios.md)
 - [Purges, reused ids and reinstatements in the fuzzer](decisions/testing/retention_fuzzing.md)
+- [A short CI](decisions/testing/short_ci.md)
 - [Simulated arms on a running cluster](decisions/testing/simulated_arms_on_a_cluster.md)
 - [Virtual time](decisions/testing/virtual_time.md)
 - [The workload sweep's limits, and CI's time](decisions/testing/workload_sweep.md)
+- [Zones in the simulator](decisions/testing/zones.md)

@@ -66,3 +66,8 @@ The workers' busy time is missing: the sampler asked for the metrics without TLS
 
 So coordination is what to change: how congestion is told from jitter, how evenly tasks fall on brains, the margin before a chunk's start,
 and the admission of boots. Less CPU time for a chunk would gain nothing here.
+
+## The second question
+
+The link rules, the scheduler's margins and placement have changed, and were tuned in virtual time, which has no stalls. Do full frames and the
+shorter tails hold on machines that stall? The same 90 machines' sizes and the same seeds answer that, with a third seed.
