@@ -211,6 +211,9 @@ void Router::handle_leader_info(BrainTime now, BrainId sender_id, SiteId site_id
   const std::optional<BrainId> leader_id =
       info.has_leader_id() ? std::optional(BrainId{info.leader_id()}) : std::nullopt;
   const bool is_from_leader = leader_id == sender_id;
+  if (sender_id == context_.brain_id) {
+    route.own_leadership = is_from_leader ? std::optional(info) : std::nullopt;
+  }
   if (!is_from_leader) {
     route.forget_leader(now, sender_id);
   }
@@ -409,6 +412,11 @@ void Router::resend_requests(BrainTime now, SiteId site_id) {
 }
 
 void Router::query_leader(BrainTime now, SiteId site_id, Route& route) {
+  // This brain's replica gets no query, and may be the only one that runs.
+  if (route.own_leadership && route.query_count > kFastQueryCount) {
+    handle_leader_info(now, context_.brain_id, site_id, proto::LeaderInfo(*route.own_leadership));
+    return;
+  }
   std::set<BrainId> receiver_ids;
   if (route.leader_id) {
     receiver_ids.insert(*route.leader_id);

@@ -52,6 +52,7 @@ class Router {
     std::optional<BrainId> leader_id;
     std::uint64_t term = 0;
     std::vector<BrainId> members;
+    std::optional<proto::LeaderInfo> own_leadership;  // Set while this brain's replica leads.
     std::size_t pending_count = 0;
     // Queries since the leader was last heard. They are sent only while requests are pending.
     int query_count = 0;

@@ -48,9 +48,12 @@ TEST_F(RouterTest, ReplacesASilentLeaderByOneOfALowerTerm) {
   item.set_site_id(TestCluster::kSiteId.value);
   item.mutable_leader_info()->set_term(cluster.get_status(leader).term + 10);
   item.mutable_leader_info()->set_leader_id(kSilentLeader);
-  cluster.get_node(kClient).handle_peer_message(cluster.get_time(), BrainId{kSilentLeader},
+  // The live leader's own brain too, to which no other brain can confirm it.
+  for (const std::uint32_t index : {kClient, leader}) {
+    cluster.get_node(index).handle_peer_message(cluster.get_time(), BrainId{kSilentLeader},
                                                 message);
-  EXPECT_EQ(cluster.call_ledger(kClient, make_get_request("a0")).status(), Response::STATUS_OK);
+    EXPECT_EQ(cluster.call_ledger(index, make_get_request("a0")).status(), Response::STATUS_OK);
+  }
 }
 
 TEST_F(RouterTest, RequestFollowsTheElectionAfterASilentCrash) {
