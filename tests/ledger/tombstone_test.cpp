@@ -165,9 +165,27 @@ TEST_F(TombstoneTest, ErasedPickOfATaskThatRanAgainRaisesAnAlarm) {
   EXPECT_EQ(get_pick_count(), 1);
 }
 
-TEST_F(TombstoneTest, ErasedDoubtOfACancelledTaskRunsOnlyWithItsOwnContent) {
+TEST_F(TombstoneTest, RequeueOfAnErasedDoubtRunsNoCancelledTask) {
   const proto::AttemptKey key = erase_attempt();
   cancel_task("a");
+  expire_and_purge_task("a");
+  other_robot.report_outcome(key, Outcome::KIND_UNKNOWN);
+  ASSERT_EQ(get_task("a").state(), TASK_STATE_IN_DOUBT);
+  site.advance_time(kMaxPermitLifetime);
+  for (int request_count = 0; request_count < 2; ++request_count) {
+    EXPECT_EQ(resolve_task("a", get_task("a").attempt(), TASK_STATE_QUEUED),
+              LedgerResponse::STATUS_OK);
+    other_robot.report_outcome(key, Outcome::KIND_UNKNOWN);
+    EXPECT_EQ(get_task("a").state(), TASK_STATE_CANCELLED);
+  }
+  other_robot.report_outcome(key, Outcome::KIND_PICKED);
+  EXPECT_EQ(get_pick_count(), 1);
+}
+
+TEST_F(TombstoneTest, ErasedDoubtOfAFailedTaskRunsOnlyWithItsOwnContent) {
+  set_task_config({.max_attempts = 1, .retention = days(30)});
+  const proto::AttemptKey key = erase_attempt();
+  robot.report_outcome(robot.start_task(), Outcome::KIND_FAILED);
   expire_and_purge_task("a");
   other_robot.report_outcome(key, Outcome::KIND_UNKNOWN);
   site.advance_time(kMaxPermitLifetime);

@@ -45,8 +45,8 @@ pick, so one pick that a slow clock had dated took all earlier ones with it (the
 | Keep `ClockHistory` | Rejected: it is the machinery whose gaps caused the bugs |
 | Picks leave the feed in order, and stop at the first whose time is within the retention period of now | Chosen. It has no state but a target sequence |
 
-A slow clock can still move its own tasks to the archive early. The checker's test of a purge's age therefore allows for the backward
-`clock_jump` faults of the run, and is unchanged without them.
+A slow clock can still move its own tasks to the archive early. The checker's test of a purge's age therefore allows for the largest lag
+that `clock_jump` faults have given one brain before the purge, and is unchanged without them. Only `ClockHistory` and an hourly command met the old test.
 
 ## What could not be deleted
 

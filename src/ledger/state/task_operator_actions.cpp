@@ -247,7 +247,11 @@ proto::LedgerResponse resolve_task(TaskTransaction& transaction,
                : make_state_conflict(*task,
                                      fmt::format("attempt={} is not in doubt", request.attempt()));
   }
-  if (request.resolution() == TASK_STATE_QUEUED && !transaction.is_version_1()) {
+  // The item has not moved, so the confirmed cancellation holds.
+  const bool stays_cancelled =
+      request.resolution() == TASK_STATE_QUEUED && task->is_cancelled_in_doubt();
+  if (request.resolution() == TASK_STATE_QUEUED && !stays_cancelled &&
+      !transaction.is_version_1()) {
     if (task->lacks_content()) {
       return make_state_conflict(*task, "a restore has erased its payload; submit it again first");
     }
@@ -262,7 +266,8 @@ proto::LedgerResponse resolve_task(TaskTransaction& transaction,
     task->clear_failure_reason();
   }
   apply_resolution(transaction, *task, request.resolution(), /*erased_pick=*/{});
-  transaction.change_state(std::move(*task), request.resolution());
+  transaction.change_state(std::move(*task),
+                           stays_cancelled ? TASK_STATE_CANCELLED : request.resolution());
   return make_task_response(*transaction.tasks.find_task(request.id()));
 }
 

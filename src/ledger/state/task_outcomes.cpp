@@ -294,6 +294,8 @@ void record_erased_doubt(TaskTransaction& transaction, RobotId robot_id, const O
   if (task.lacks_content()) {
     task.set_precedes_erased_purge(was_assigned_before_purge(transaction.history, outcome));
   }
+  task.set_is_cancelled_in_doubt(transaction.has_version_5() &&
+                                 task.state() == TASK_STATE_CANCELLED);
   doubt_restored_task(transaction, std::move(task));
 }
 

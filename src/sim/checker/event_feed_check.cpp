@@ -83,12 +83,14 @@ void check_event_feed(const RunContext& context, std::uint32_t site, SiteEvents&
     return;
   }
   for (const auto& [task_id, task] : events.tasks) {
-    // The state of a purged task is that of its purge, which a reset can have erased with the
-    // event.
-    const bool is_erased =
-        task.is_state_inferred && std::ranges::none_of(task.purges, [&](const PurgeEvent& purge) {
-          return is_retained(events.resets, get_interval(purge), kEndOfTime);
-        });
+    // A missing task has the state of its purge, unless a reset has erased both with their events.
+    const auto is_kept = [&](const auto& request) {
+      return is_retained(events.resets, get_interval(request), kEndOfTime);
+    };
+    const bool is_erased = task.is_state_inferred && std::ranges::none_of(task.purges, is_kept) &&
+                           std::ranges::none_of(task.submits, [&](const SubmitEvent& submit) {
+                             return submit.result == SubmitResult::kCreated && is_kept(submit);
+                           });
     if (auto defect = task.submits.empty() || is_erased
                           ? std::nullopt
                           : find_event_defect(task, task_types[task_id], !events.resets.empty())) {

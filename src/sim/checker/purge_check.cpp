@@ -13,15 +13,18 @@ bool has_purge_before(const TaskEvents& task, Duration time) {
                              [&](const PurgeEvent& purge) { return purge.time <= time; });
 }
 
-// The most by which a leader's clock can have been behind when it closed a task.
-Duration get_max_clock_lag(const RunContext& context) {
-  Duration lag{};
+// A task that closed under a slow clock expires earlier by that clock's error.
+Duration get_expiry_time(const RunContext& context, const PurgeEvent& purge) {
+  std::map<std::uint32_t, Duration> lags;  // By brain.
+  Duration max_lag{};
   for (const AppliedFault& applied : context.faults) {
-    if (applied.fault->kind == FaultKind::kClockJump) {
-      lag += std::max<Duration>(-applied.fault->offset, 0s);
+    if (applied.fault->kind == FaultKind::kClockJump && applied.interval.start <= purge.time) {
+      for (const std::uint32_t brain : applied.brains) {
+        max_lag = std::max(max_lag, lags[brain] -= applied.fault->offset);
+      }
     }
   }
-  return lag;
+  return purge.expiry_time + max_lag;
 }
 
 class PurgeCheck {
@@ -31,7 +34,7 @@ class PurgeCheck {
       : context_(context), site_(site), events_(events), totals_(totals) {
     for (const auto& [task_id, task] : events.tasks) {
       for (const PurgeEvent& purge : task.purges) {
-        expiry_time_ = std::max(expiry_time_, purge.expiry_time + clock_lag_);
+        expiry_time_ = std::max(expiry_time_, get_expiry_time(context, purge));
         last_change_time_ = std::max(last_change_time_, get_interval(purge).end);
       }
     }
@@ -42,7 +45,7 @@ class PurgeCheck {
 
   void check_age(const std::string& task_id, const TaskEvents& task) {
     for (const PurgeEvent& purge : task.purges) {
-      const Duration expiry_time = purge.expiry_time + clock_lag_;
+      const Duration expiry_time = get_expiry_time(context_, purge);
       const auto is_recent = [&](const PickEvent& step) {
         return step.step == PickStep::kGrasp && step.attempt == purge.attempt &&
                step.time > expiry_time;
@@ -118,7 +121,6 @@ class PurgeCheck {
   std::uint32_t site_;
   const SiteEvents& events_;
   Totals& totals_;
-  Duration clock_lag_ = get_max_clock_lag(context_);
   Duration expiry_time_ = -kEndOfTime;
   Duration last_change_time_{};
   // The bounds on the picks before the final feed's start.
