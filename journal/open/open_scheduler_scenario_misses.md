@@ -1,5 +1,8 @@
 # Scheduler scenarios that miss a limit
 
+These are traces of release 0.4.0. [The timing rules](../decisions/brain/timing_port.md) have since ended the misses of `slow_call`, `jittery_accelerator_working` and `fleet`.
+[Fresher plans](../decisions/brain/fresh_plans.md#what-remains) has the open targets.
+
 Traced in virtual time from `fleetsim export`, with one seed of each scenario. No fix was tried, and no promise is violated in these runs.
 `.ci/expected_failures.txt` has the current figures.
 

@@ -76,3 +76,34 @@ site now visits only those with a pinned task: 2.7% to 0.5%, in one profile each
 
 With 30 arms on each of 15 brains, three of them replicas, the ledger's two threads have 43% of the samples, and the
 kernel has 45% of all. A quarter less would take fewer wake-ups and ledger messages, not faster functions.
+
+## Copies at the limit (release 0.5.0)
+
+With 12,000 arms a brain collapsed and stayed there. Each stale packet that it discards looks like a loss, so arms send copies and ask for copies of each chunk.
+
+Once small packets take half of the measured limit, the brain now:
+
+- says so in `RequestSchedule.is_at_packet_limit`, and skips the copies that it receives without decrypting them;
+- sends no copies, if the minimum rates need half of the limit too;
+- asks shed robots to probe their standbys at 1% of the limit at most.
+
+It also plans at most every 25 us for each robot, up to 250 ms, searches for the rates over runs of equal robots, and sorts the candidates for shedding once.
+These were measured only together. One brain with an instant policy had two cores of an otherwise idle 32-core AMD EPYC guest, and a second brain held the ledger.
+The arms are those of release 0.4.0. Each cell has three alternating runs, of 3 to 8 s after the power-on.
+
+| Arms | Brain | Thousand chunks a second | Avoidable fallback |
+|---|---|---|---|
+| 4,200 | 0.4.0 | 41.6, 41.7, 41.6 | 0 |
+| | New | 38.1, 41.5, 42.0 | 0 |
+| | Always withholding copies at the limit | **32.8**, 41.5, 40.7 | 0 |
+| 12,000 | 0.4.0 | 9.3, 11.4, 18.5 | 61%, 61%, 27% |
+| | New | 30.5, 22.9, 33.4 | 2.3%, 30%, 0 |
+| | Always withholding | 26.6, 31.2, 32.3 | 5.9%, 0, 0.02% |
+| 12,000 at a minimum of 10 Hz | 0.4.0 | 1.4, 7.5, 13.2 | Most are shed |
+| | Always withholding | 16.1, 21.5, 12.2 | Most are shed |
+
+**Wrong guess:** that withholding copies is free. A released SDK counts each missing copy as a loss, and then sends more itself: the uplink of 4,200 arms
+nearly doubled in two runs. Hence the second condition. Three runs do not show whether that condition costs anything at 12,000 arms.
+
+**The target of 90% of the peak is not met:** 12,000 arms get 55-80%, and 30-50% if most must be shed. Each arm also costs ledger calls, a shed one a refusal a second,
+and a released SDK its copies, and one thread at a time handles them all. Not measured: arms of the new SDK, which stop their copies, and the time to recover.

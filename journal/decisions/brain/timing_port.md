@@ -20,7 +20,7 @@ Figures are means from virtual time; ppm is avoidable fallback.
 | Robots that cannot wait for the next batch go first | `jittery_accelerator_working`, 10 | 324 | 253 |
 | Deleted: the late deadline of a joining idle robot | The same | 253 with the rule | 221 |
 
-The differences of the three resend rules in `slow_call` are each about one standard error.
+Ten seeds of `slow_call` spread over about 1,000 ppm, so the gain of the shift is within the noise.
 
 **The first rule has a cost.** It lowers the latency by not sending the slowest chunks, so the plan that runs meanwhile is older: the plan age p99 of
 working arms rises from 186 to 192 ms in a fifth of `fleet`. As first ported, it also raised `long_stalls` from 123 to 165 ppm (10 seeds), because a
@@ -30,7 +30,7 @@ turnaround there is longer than the period, and so the next chunk never follows 
 
 | Rule | Why |
 |---|---|
-| No reserve for activations | `deferred_chunks` went from 0.6 to 34 ppm, and from 6.97 to 6.80 Hz (5 seeds) |
+| No reserve for activations | `deferred_chunks` went from 0.6 to 34 ppm, and from 6.97 to 6.80 Hz (5 seeds). The reserve was [halved later](fresh_plans.md#changes) |
 | The capacity of robots that leave is released over 4 s | No gain in `access_point_recovery` or `contended_reboot` (3 seeds each). Sweep seed 711201, its reason, passes without it |
 | A late batch after an overrun is a stall | `grey_failures` had the same figures (2 seeds), and `long_stalls` 192 against 194 ppm |
 | The cost model without its two resets | Not tried: release 0.4.0 has tests that need them |

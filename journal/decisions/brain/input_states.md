@@ -1,0 +1,60 @@
+# Explicit states for inputs, batches and workers
+
+## Problem
+
+`FaultIsolation` kept 17 fields for a robot and no state, and `WorkerBatch` had eight booleans. Three mechanisms excused a failure, each with its
+own table. 13 of the fuzzer's seeds 1-10,000 broke P8 on release 0.4.0. Three faults of workers were open:
+[their record](../../bugs/0.5.0/bug_worker_faults_reach_arms.md) has the causes.
+
+## Decision
+
+| Type | Values | Replaces |
+|---|---|---|
+| `BatchKind` | Shared, calibration, trial, timed trial | `is_trial`, `has_timely_reference` |
+| `BatchProgress` | On time, paused, overdue | `was_paused`, `is_overdue` |
+| `BatchVerdict` | Timely, inconclusive, slow, unusably slow, interrupted, failed | `is_too_slow`, `exceeds_limit`, and a set of workers that were ended from outside |
+| `InputState` | Trusted, on trial, suspected, quarantined | `has_failed`, `is_cleared`, and a table of ended quarantines |
+| `WorkerState` | Starting, down, corrupt, ready | `is_ready` |
+
+`WorkerPool` gives each batch one verdict, `FaultIsolation` turns it into transitions, and `InputRecord` holds them. A robot has at most one `Blame`, and
+`excuse_failure` undoes it, whether another robot's quarantine, a failed calibration or a failed warm-up explains it.
+
+Three rules changed. A pause excuses only its own duration, not the whole batch. An interrupted trial is repeated. An uncleared quarantine's record is never erased.
+
+**The code did not shrink.** The isolation has 591 lines against 587, and the pool with its batches 594 against 480, partly for other features. Each rule
+that was looked at for deletion has a test that a past fault left.
+
+## P8
+
+**The target of under 1 in 10,000 seeds is not met.** 3 of the seeds 1-5,000 break P8, against 9 on release 0.4.0. Other changes landed in between,
+and a seed's history changes with the code, so that is no measured gain of this one.
+
+A private variant of the fuzzer gave every seed one raising, slow, crashing or hanging input for 12 s. On its seeds 1-3,000:
+
+| Rules | Violations | Kept |
+|---|---|---|
+| The states above | 27 | Yes |
+| A trial needs a request that shows that the robot knows of it, and that it sent after its newest required handover | 25 | No: within the noise, and each healthy robot of a failed batch loses a round trip |
+| A batch of one that fails counts as a trial if its robot has no chunk from its previous owner or boot; and an inconclusive batch gives no calibration input | 19 | Only the second part. The first has no calibration before it, so a policy that fails by itself would quarantine healthy arms after each failover or cold start |
+
+The 27 traces have these causes, often two at once:
+
+- The robot changes owner within one turnaround of a failing batch, by a ledger's move, a handover or a restart of its program.
+- Its downlink is dead, so it learns of no failure while its brain restarts and runs the input again.
+- Two copies of a brain each run the input.
+- A fault hides the result of a slow input's trial, whose first quarantine lasts one period.
+
+Only the robot knows every process that has its input. Commit 1cf4112a let it track them, and still had 3 violations in 100,000 seeds.
+
+## Corrupt workers
+
+`OutputMonitor` uses the validation that `PlanChain` already runs on each chunk, so it costs nothing for a valid one.
+
+| Question | Chosen | Rejected, without being built |
+|---|---|---|
+| Where? | In the brain, for every adapter | In the Python worker's example check: one adapter, and a second copy of the limits |
+| What is evidence? | Invalid chunks for three robots or tasks that had coverage, and then for a known good input | Counting alone: a wave of bad tasks would stop healthy brains. Robots without coverage: wrong units in the whole fleet would look like corruption |
+| When does it end? | With a valid chunk for that input, or after a minute, which doubles | Only with a valid chunk: a policy with memory can reject a replayed input for good |
+
+Limits: the worker is not restarted. A model that is corrupt from its start is ready until three arms have met it, and is not found at all if it
+skips the model for idle robots and has never computed a task. No scenario fault corrupts a worker, so the fuzzer does not cover this.
