@@ -135,6 +135,9 @@ void PoolView::record_report(BrainTime now, const proto::LoadReport& report) {
   if (brain.report && brain.report->can_serve() && !report.can_serve() && !report.is_draining()) {
     brain.suspect_until = now + kSuspicionDuration;
   }
+  if (brain.report && is_report_overdue(now, brain)) {
+    zones_[brain.zone_index].late_report_times.push_back(now);
+  }
   brain.report = report;
   brain.report_time = now;
   // A joined brain that gets no reply is unreachable, or lacks the secret that signs the grants.
@@ -334,6 +337,7 @@ void PoolView::refresh_zones(BrainTime now) {
 
 void PoolView::allot_zones(BrainTime now, double shedding_load) {
   zones_.sort_zones();
+  zones_.detect_losses(now);
   int placed_count = zones_[ZoneTable::kExcludedIndex].placed_count;
   for (ZoneView* zone : zones_.get_ordered_zones()) {
     placed_count += zone->placed_count;

@@ -33,8 +33,8 @@ double count_tolerated_robots(const PoolView& pool, const ZoneView& zone) {
 std::size_t rank_zone(const PoolView& pool, const BrainView& brain) {
   const std::vector<ZoneView*>& zones = pool.get_zones().get_ordered_zones();
   const ZoneView& zone = pool.get_zones()[brain.zone_index];
-  if ((zone.placed_count + 1) * pool.get_robot_demand_hz() <=
-      zone.totals.compute_available_hz(kZoneFillLoad)) {
+  if (!zone.is_lossy && (zone.placed_count + 1) * pool.get_robot_demand_hz() <=
+                            zone.totals.compute_available_hz(kZoneFillLoad)) {
     return std::ranges::find(zones, &zone) - zones.begin();
   }
   return zones.size() + (zone.is_home ? 0 : 1);
@@ -46,6 +46,9 @@ bool draw_zone_departure(const PoolView& pool, const BrainView& source, Random& 
   if ((zone.is_home && pool.get_zones().get_ordered_zones().size() == 1) ||
       excess_count <= count_tolerated_robots(pool, zone)) {
     return false;
+  }
+  if (zone.is_lossy && zone.allotted_hz <= 0) {
+    return true;
   }
   // The robots of the zone's fuller brains leave first, which saves moves within the zone.
   const double zone_fraction = excess_count / zone.placed_count;
@@ -82,7 +85,8 @@ bool can_return_home(const PoolView& pool, const BrainView& source, bool leaves_
       (home.placed_count + 1) * pool.get_robot_demand_hz() + home.totals.other_demand_hz;
   const double max_load =
       std::max(kScalingLoad * (1 + 2 * kZoneHysteresis), source.get_mean_load());
-  return demand_hz < max_load * home.totals.capacity_hz ||
+  const bool is_urgent = leaves_zone && pool.get_zones()[source.zone_index].is_lossy;
+  return is_urgent || demand_hz < max_load * home.totals.capacity_hz ||
          (leaves_zone && count_excess_robots(pool, home) < 2 * count_tolerated_robots(pool, home));
 }
 

@@ -9,6 +9,9 @@ namespace {
 constexpr Duration kEmptyZoneLifetime = 1h;
 // A zone overtakes another only with a round trip below this fraction of the other's.
 constexpr double kReorderingFraction = 0.75;
+constexpr Duration kLossWindow = 3s;
+// One interruption makes one report of each brain late. This many more indicate a lasting loss.
+constexpr int kExcessLateReportCount = 4;
 
 bool is_clearly_nearer(const ZoneView& zone, const ZoneView& other) {
   return zone.round_trip > 0s &&
@@ -67,6 +70,19 @@ void ZoneTable::sort_zones() {
     if (is_clearly_nearer(*ordered_zones_[index], *ordered_zones_[index - 1])) {
       std::swap(ordered_zones_[index], ordered_zones_[index - 1]);
     }
+  }
+}
+
+// Late reports from the home zone mean that the leader itself is slow.
+void ZoneTable::detect_losses(BrainTime now) {
+  const auto has_late_reports = [](const ZoneView& zone, double fraction) {
+    return static_cast<double>(zone.late_report_times.size()) >=
+           fraction * (zone.totals.brain_count + kExcessLateReportCount);
+  };
+  for (ZoneView& zone : zones_) {
+    std::erase_if(zone.late_report_times, [&](BrainTime time) { return now - time > kLossWindow; });
+    zone.is_lossy = !zone.is_home && !has_late_reports(zones_[kHomeIndex], 0.5) &&
+                    has_late_reports(zone, zone.is_lossy ? 0.5 : 1);
   }
 }
 

@@ -23,8 +23,9 @@ class ZoneTable {
   std::size_t add_zone(BrainTime now, std::string_view name);
   // Zeroes the sums of each zone, and forgets a zone that has had no brain for a long time.
   void reset_totals(BrainTime now);
-  // Call it once the sums are complete.
+  // Call both once the sums are complete.
   void sort_zones();
+  void detect_losses(BrainTime now);
 
   ZoneView& operator[](std::size_t index) { return zones_[index]; }
   const ZoneView& operator[](std::size_t index) const { return zones_[index]; }

@@ -88,19 +88,22 @@ bool allot_demand(std::span<ZoneView* const> zones, double demand_hz, double she
     remaining_hz = std::max(remaining_hz - increase_hz, 0.0);
   };
   for (ZoneView* zone : zones) {
-    zone->allotted_hz = std::min(compute_limit_hz(*zone, kZoneFillLoad), remaining_hz);
+    zone->allotted_hz =
+        zone->is_lossy ? 0 : std::min(compute_limit_hz(*zone, kZoneFillLoad), remaining_hz);
     remaining_hz -= zone->allotted_hz;
   }
-  const auto select_all = [](const ZoneView&) { return true; };
-  fill_zones(kShortageLoad, select_all);
+  const auto is_reliable = [](const ZoneView& zone) { return !zone.is_lossy; };
+  fill_zones(kShortageLoad, is_reliable);
   if (remaining_hz <= 0) {
     return false;
   }
-  fill_zones(1, select_all);
+  fill_zones(1, is_reliable);
   fill_zones(shedding_load, [&](const ZoneView& zone) {
-    return zone.is_home || zone.totals.share_hz >= kMinExclusiveShare * zone.totals.capacity_hz;
+    return zone.is_home ||
+           (!zone.is_lossy && zone.totals.share_hz >= kMinExclusiveShare * zone.totals.capacity_hz);
   });
-  fill_zones(shedding_load, select_all);
+  fill_zones(shedding_load, is_reliable);
+  fill_zones(shedding_load, [](const ZoneView& zone) { return zone.is_lossy; });
   fill_zones(kMaxLoad, [](const ZoneView& zone) { return zone.is_home; });
   return true;
 }

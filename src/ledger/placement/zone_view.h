@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <deque>
 #include <span>
 #include <string>
 
@@ -13,7 +14,7 @@ namespace fleetbrain {
 inline constexpr double kZoneFillLoad = 0.8;
 // The load that a site's desired brains carry. An autoscaler keeps the highest recent count, so the
 // mean load is lower.
-inline constexpr double kScalingLoad = 0.87;
+inline constexpr double kScalingLoad = 0.84;
 
 // Sums over brains that report to a site and can serve.
 struct BrainTotals {
@@ -62,6 +63,8 @@ struct ZoneView {
   double allotted_hz = 0;      // The part of this site's demand that the zone should carry.
   double max_allotted_hz = 0;  // What move_limiter lets it reach soon.
   MoveLimiter move_limiter;
+  std::deque<BrainTime> late_report_times;  // Of the last few seconds.
+  bool is_lossy = false;  // Its link loses packets, so it is used only to prevent shedding.
 
   // The zone's load once it carries allotted_hz.
   [[nodiscard]] double get_allotted_load() const {

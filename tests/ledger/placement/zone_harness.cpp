@@ -38,6 +38,9 @@ void ZoneHarness::stop_zone(const std::string& zone) {
 
 void ZoneHarness::send_reports() {
   for (const auto& [brain_id, brain] : brains) {
+    if (random.draw_bernoulli(brain.report_loss)) {
+      continue;
+    }
     const auto robot_count =
         static_cast<std::uint32_t>(std::ranges::count(robots, brain_id, &RobotBrains::owner));
     proto::LoadReport report;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "ledger/placement/placement.h"
+#include "support/common/random.h"
 
 namespace fleetbrain {
 
@@ -25,6 +26,7 @@ class ZoneHarness : public testing::Test {
     float other_site_demand_hz = 0;
     float site_share = 1;
     Duration reply_age{};
+    double report_loss = 0;
   };
 
   ZoneHarness();
@@ -48,6 +50,7 @@ class ZoneHarness : public testing::Test {
   Placement placement;
   std::vector<RobotBrains> robots{kRobotCount};
   int move_count = 0;
+  Random random{1};
 };
 
 }  // namespace fleetbrain

@@ -89,6 +89,26 @@ TEST_F(ZonesTest, FewRobotsTryAZoneWhosePathsFail) {
   EXPECT_NEAR(count_robots("region"), overflow_count, 6);
 }
 
+TEST_F(ZonesTest, RobotsLeaveAZoneWithHeavyLossUntilItEnds) {
+  join_brains({"near", 20ms}, 10);
+  join_brains({"far", 70ms}, 10);
+  const auto set_near_loss = [&](double loss) {
+    for (auto& [brain_id, brain] : brains) {
+      brain.report_loss = brain.zone == "near" ? loss : 0;
+    }
+  };
+  robot_demand_hz = 8;
+  set_near_loss(0.02);
+  run_for(60s);
+  EXPECT_EQ(count_robots("far"), 0);
+  set_near_loss(0.3);
+  run_for(10s);
+  EXPECT_LE(count_robots("near"), 2);
+  set_near_loss(0);
+  run_for(40s);
+  EXPECT_EQ(count_robots("far"), 0);
+}
+
 TEST_F(ZonesTest, PreemptionDoesNotSlowTheMovesIntoItsZone) {
   const BrainId first_id = join_brains({"region", 30ms}, 12);
   robot_demand_hz = 10;
