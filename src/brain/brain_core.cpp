@@ -21,7 +21,7 @@ class BrainCore::Implementation {
                  const ClusterSecrets& cluster_secrets, const SecretKey& random_seed,
                  BrainEnvironment& environment)
       : channels(cluster_secrets, random_seed, environment),
-        isolation(environment),
+        isolation(environment, SecureRandom(random_seed).draw_integer()),
         scheduler(now, config, brain_id, cluster_secrets, channels, robots, isolation, environment),
         ledger_link(brain_id, channels, robots, isolation, environment),
         horizon(config.control.horizon),

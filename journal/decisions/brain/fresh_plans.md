@@ -16,7 +16,7 @@ an offered rate of 9.4 Hz, and batches of 5 where 8 were planned.
 | With all changes of this page | 0.936, 0.944, 0.942 | 9.21, 8.94, 8.82 | 1, 2, 3 |
 
 The second fault affects any robot whose next request arrives before its reply leaves. The brain named the time after that later request, and the robot
-added the period again. Fixing it also took `deferred_chunks` from 7.0 to 7.9 Hz. Seed 3 misses 8.9 Hz at the same goodput, so more of its arms work.
+added the period again. Fixing it also took `deferred_chunks` from 7.0 to 7.9 Hz. Its first version overflowed on a reply to an earlier boot, which UBSan found. Seed 3 misses 8.9 Hz at the same goodput, so more of its arms work.
 Seed 2 has 102 ppm for working arms, against a limit of 100.
 
 ## Two observations

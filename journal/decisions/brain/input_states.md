@@ -44,6 +44,10 @@ The 27 traces have these causes, often two at once:
 - Two copies of a brain each run the input.
 - A fault hides the result of a slow input's trial, whose first quarantine lasts one period.
 
+**Copies of a brain** are now mostly fixed. A suspecting process puts a token into the state that the robot returns, and any other process of the same lease
+ignores a request with that token. `copy_ends_before_restart_600010053` breaks P8 on 2 of the seeds 1-30, against 8 before and 9 on release 0.4.0. A token without the
+epoch gave the same count, but let a third copy run the trial. A brain that restarts during a suspicion costs the robot one probe.
+
 Only the robot knows every process that has its input. Commit 1cf4112a let it track them, and still had 3 violations in 100,000 seeds.
 
 ## Corrupt workers

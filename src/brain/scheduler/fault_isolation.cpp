@@ -48,6 +48,22 @@ void FaultIsolation::adopt_state(BrainTime now, const RequestContext& request_co
   }
 }
 
+bool FaultIsolation::leave_trial_to_copy(const RequestContext& request_context,
+                                         const proto::ChunkRequest& request) {
+  const std::uint32_t token = IsolationState::decode_bits(request.trial_count()).process_token;
+  const std::uint32_t own_token = make_token(request_context.epoch);
+  const auto entry = records_.find(request_context.robot_key);
+  if (token == 0 || token == own_token || token % 16 != own_token % 16 || entry == records_.end() ||
+      entry->second.state == InputState::kTrusted ||
+      entry->second.state == InputState::kQuarantined) {
+    return false;
+  }
+  // If the other process has ended, the reply to the robot's probe gives it this token.
+  entry->second.state = InputState::kSuspected;
+  entry->second.process_token = own_token;
+  return true;
+}
+
 std::optional<FaultIsolation::Refusal> FaultIsolation::find_refusal(
     BrainTime now, const RequestContext& request_context) const {
   const Quarantine& quarantine = get_record(request_context.robot_key).quarantine;
@@ -63,7 +79,9 @@ IsolationState FaultIsolation::get_state(BrainTime now, RobotKey robot_key) cons
   const InputRecord& record = get_record(robot_key);
   const Quarantine& quarantine = record.quarantine;
   return record.state != InputState::kQuarantined
-             ? IsolationState{record.trial_count}
+             ? IsolationState{.trial_count = record.trial_count,
+                              .process_token =
+                                  record.state == InputState::kSuspected ? record.process_token : 0}
              : IsolationState{record.trial_count, quarantine.task_hash != 0,
                               std::max(quarantine.end_time, now) - now, quarantine.duration};
 }
@@ -121,6 +139,7 @@ void FaultIsolation::handle_failed_input(BrainTime now, const FinishedBatch& bat
                           (batch.verdict == BatchVerdict::kInterrupted &&
                            (++record.interruption_count <= kMaxInterruptionCount || !is_trial));
   record.record_failure(now, request, /*is_blamed=*/!is_excused);
+  record.process_token = make_token(request.epoch);
   if (is_excused) {
     return;
   }

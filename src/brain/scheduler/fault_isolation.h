@@ -22,13 +22,20 @@ class FaultIsolation {
   // A quarantine lasts this many times as long as the failure cost the worker, and doubles.
   static constexpr std::uint32_t kFirstBackoffFactor = 8;
 
-  explicit FaultIsolation(BrainEnvironment& environment) : environment_(environment) {}
+  FaultIsolation(BrainEnvironment& environment, std::uint64_t random_value)
+      : environment_(environment),
+        process_number_(static_cast<std::uint32_t>(random_value % 255) + 1) {}
   void update_config(const ControlConfig& control) { control_ = control; }
 
   // Call it for each request. Takes over the IsolationState of a previous owner, or of this brain
   // before a restart, and requires a trial of the first task after a failure with a task.
   void adopt_state(BrainTime now, const RequestContext& request_context,
                    const proto::ChunkRequest& request, bool is_new_lease);
+  // Call it after adopt_state. Several copies of a brain can each suspect the robot. It returns the
+  // token of the newest reply, so that only one of them runs the trial. The others ignore the
+  // request.
+  bool leave_trial_to_copy(const RequestContext& request_context,
+                           const proto::ChunkRequest& request);
   // Set if the request must not reach the policy.
   [[nodiscard]] std::optional<Refusal> find_refusal(BrainTime now,
                                                     const RequestContext& request_context) const;
@@ -68,6 +75,10 @@ class FaultIsolation {
 
  private:
   [[nodiscard]] const InputRecord& get_record(RobotKey robot_key) const;
+  // The epoch's low bits tell a copy of the owner from the next owner.
+  [[nodiscard]] std::uint32_t make_token(Epoch epoch) const {
+    return process_number_ << 4 | static_cast<std::uint32_t>(epoch.value % 16);
+  }
   [[nodiscard]] Duration get_period() const { return from_seconds(1 / control_.rate_hz); }
   void handle_failed_input(BrainTime now, const FinishedBatch& batch, const RequestContext& request,
                            const std::string& cause);
@@ -80,6 +91,7 @@ class FaultIsolation {
   void excuse_batch_members(BrainTime now, InputRecord& culprit);
 
   BrainEnvironment& environment_;
+  std::uint32_t process_number_;
   ControlConfig control_;
   std::map<RobotKey, InputRecord> records_;
   bool had_failed_trial_task_ = false;

@@ -55,6 +55,7 @@ struct InputRecord {
   // A policy may skip its model for an idle robot, so only a task clears a failure with a task.
   // Unless absent, the newest request that is to be such a trial.
   std::optional<PlanSequence> task_trial_sequence;
+  std::uint32_t process_token = 0;  // As in IsolationState, for kSuspected.
   std::optional<Blame> blame;
   Quarantine quarantine;
 

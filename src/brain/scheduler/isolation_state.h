@@ -15,6 +15,8 @@ struct IsolationState {
   bool is_task_specific = false;   // Bit 7: the quarantine applies to the robot's task only.
   Duration remaining_time{};       // Bits 8-19; 0 without a quarantine.
   Duration quarantine_duration{};  // Bits 20-31.
+  // Bits 8-19 without a quarantine: names the suspecting process and its lease; 0 for none.
+  std::uint32_t process_token = 0;
 
   // Rounds each time up, by at most 0.4% and a millisecond.
   [[nodiscard]] std::uint32_t encode_bits() const {
@@ -23,7 +25,8 @@ struct IsolationState {
           std::ceil(kStepsPerDoubling *
                     std::log2(1 + to_milliseconds(std::min(time, kMaxQuarantineDuration)))));
     };
-    return trial_count | (is_task_specific ? 0x80U : 0U) | encode_time(remaining_time) << 8 |
+    return trial_count | (is_task_specific ? 0x80U : 0U) |
+           (quarantine_duration > 0s ? encode_time(remaining_time) : process_token) << 8 |
            encode_time(quarantine_duration) << 20;
   }
 
@@ -32,6 +35,9 @@ struct IsolationState {
       return std::min(from_seconds((std::exp2(step_count / kStepsPerDoubling) - 1) / 1000),
                       kMaxQuarantineDuration);
     };
+    if (bits >> 20 == 0) {
+      return {.trial_count = bits & 0x7f, .process_token = bits >> 8};
+    }
     return {bits & 0x7f, (bits & 0x80) != 0, decode_time(bits >> 8 & 0xfff),
             decode_time(bits >> 20)};
   }

@@ -172,7 +172,8 @@ void RequestIntake::handle_request(BrainTime now, BrainTime arrival_time, const 
     return;
   }
   state_.isolation.adopt_state(now, request_context, request, is_new_lease);
-  if (!replies_.refuse_if_quarantined(now, request_context)) {
+  if (!state_.isolation.leave_trial_to_copy(request_context, request) &&
+      !replies_.refuse_if_quarantined(now, request_context)) {
     admit_request(now, request_context, robot, request);
   }
 }

@@ -10,6 +10,8 @@ constexpr int kJitterSampleCount = 8;
 // An invited request leaves this many mean jitters early, which covers 99% of an exponential tail.
 constexpr double kGuardJitterCount = 5;
 constexpr Duration kTimerSlack = 1ms;
+// More requests than a robot can send within a horizon.
+constexpr std::uint64_t kMaxLaterCount = 1 << 16;
 // A robot's coverage is short once it leaves fewer hold times: for a retry and a failover.
 constexpr double kReservedHoldCount = 3;
 // An invitation costs a packet, so it must shorten the wait by this fraction of the horizon.
@@ -223,8 +225,10 @@ void RequestPlanner::fill_schedule(const RequestContext& request, const RobotSer
       period += batch_interval_;
     }
     // due_time can follow a later request, for each of which the robot adds a period.
+    // The sequences of another boot are far ahead, and such a request's reply is ignored.
     const auto later_count = static_cast<std::int64_t>(
-        std::max(robot.timing.sequence, request.sequence).value - request.sequence.value);
+        std::min(std::max(robot.timing.sequence, request.sequence).value - request.sequence.value,
+                 kMaxLaterCount));
     schedule.set_next_request_ns((gap - later_count * period).count());
   }
   schedule.set_planned_hold_time_ms(static_cast<std::uint32_t>(planned_hold_time_ / 1ms));

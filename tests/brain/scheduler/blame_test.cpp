@@ -140,13 +140,14 @@ TEST_F(BlameTest, TerminatedWorkersRequireOneTrialEachTime) {
     run_for(1s);
   }
   for (const proto::DownlinkMessage& reply : robots.front().replies) {
-    ASSERT_LE(reply.go_local().schedule().trial_count(), 1);
+    ASSERT_LE(IsolationState::decode_bits(reply.go_local().schedule().trial_count()).trial_count,
+              1);
   }
 }
 
 TEST(InterruptionTest, OnlyTheThirdTerminatedBatchInARowQuarantinesItsRobot) {
   BrainHarness environment;
-  FaultIsolation isolation(environment);
+  FaultIsolation isolation(environment, /*random_value=*/0);
   const BrainTime now{100s};
   RequestContext request;
   const auto finish_trial = [&](BatchVerdict verdict) {

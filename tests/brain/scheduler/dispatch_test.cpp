@@ -177,6 +177,15 @@ TEST_F(DispatchTest, ReplyNamesTheTimeThatFollowsItsOwnRequest) {
   EXPECT_EQ(Duration{schedule.next_request_ns()}, 1ms);
 }
 
+TEST_F(DispatchTest, ReplyToAnEarlierBootNamesABoundedTime) {
+  send_request(1);
+  robots[1].boot_count = BootCount{1U << 30};
+  send_request(1);
+  run_for(9ms);
+  EXPECT_THAT(Duration{robots[1].replies.at(0).chunk().schedule().next_request_ns()},
+              testing::AllOf(testing::Gt(-24h), testing::Lt(0s)));
+}
+
 TEST_F(DispatchTest, AtThePacketLimitSendsNoCopiesAndOpensNone) {
   proto::ChunkRequest fields;
   fields.set_extra_reply_count(1);

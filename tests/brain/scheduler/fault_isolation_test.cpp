@@ -116,6 +116,38 @@ TEST_F(FaultIsolationTest, RobotCarriesItsQuarantineToAnOwnerWithoutALeader) {
   EXPECT_GT(moved_robot.chunk_count, 0);
 }
 
+TEST_F(FaultIsolationTest, LeavesTheTrialToTheCopyThatTheRobotNames) {
+  Robot& robot = add_robot();
+  robot.effect = kRaise;
+  send_message(robot, make_request(robot));
+  run_for(50ms);
+  const IsolationState own =
+      IsolationState::decode_bits(get_refusal(robot).schedule().trial_count());
+  IsolationState other = own;
+  other.process_token ^= 0x100;
+  for (const auto& [state, expected_count] : {std::pair{other, 1}, std::pair{own, 2}}) {
+    proto::UplinkMessage message = make_request(robot);
+    message.mutable_chunk_request()->set_trial_count(state.encode_bits());
+    send_message(robot, message);
+    run_for(50ms);
+    EXPECT_EQ(effect_count, expected_count);
+  }
+}
+
+TEST_F(FaultIsolationTest, RestartedBrainRunsATrialAfterTheRobotHasProbedIt) {
+  Robot& robot = add_robot();
+  // The harness's leases have the epoch 5.
+  std::uint32_t bits = IsolationState{.trial_count = 1, .process_token = 5}.encode_bits();
+  for (const int expected_count : {0, 1}) {
+    proto::UplinkMessage message = make_request(robot);
+    message.mutable_chunk_request()->set_trial_count(bits);
+    send_message(robot, message);
+    run_for(50ms);
+    EXPECT_EQ(robot.chunk_count, expected_count);
+    bits = send_probe(robot).trial_count();
+  }
+}
+
 TEST(IsolationStateTest, KeepsTrialCountsAndRoundsTimesUp) {
   EXPECT_EQ(IsolationState{64}.encode_bits(), 64);
   for (const Duration time : std::initializer_list<Duration>{0s, 33ms, 8s, 1h}) {
@@ -154,7 +186,8 @@ TEST_F(FaultIsolationTest, FailuresThatAnotherRobotExplainsRequireOneTrialEach) 
   }
   for (std::size_t index = 3; index < robots.size(); ++index) {
     for (const proto::DownlinkMessage& reply : robots[index].replies) {
-      ASSERT_LE(reply.go_local().schedule().trial_count(), 1);
+      ASSERT_LE(IsolationState::decode_bits(reply.go_local().schedule().trial_count()).trial_count,
+                1);
     }
   }
 }
