@@ -83,6 +83,7 @@ class ShardChecker {
 
   Result<std::uint64_t> check_sites(std::uint32_t shard, Totals& totals) const {
     std::map<std::uint32_t, SiteEvents> sites;
+    bool has_id_reuse = false;
     Result<std::uint64_t> hash = read_events(history_, shard, [&](Event& event) {
       if (const auto* submit = std::get_if<SubmitEvent>(&event)) {
         sites[submit->site].tasks[submit->task_id].submits.push_back(*submit);
@@ -94,8 +95,8 @@ class ShardChecker {
         sites[resolve->site].tasks[resolve->task_id].resolves.push_back(*resolve);
       } else if (const auto* purge = std::get_if<PurgeEvent>(&event)) {
         sites[purge->site].tasks[purge->task_id].purges.push_back(*purge);
-      } else if (const auto* reuse = std::get_if<IdReuseEvent>(&event)) {
-        sites[reuse->site].has_id_reuse = true;
+      } else if (std::holds_alternative<IdReuseEvent>(event)) {
+        has_id_reuse = true;
       } else if (const auto* reset = std::get_if<LedgerResetEvent>(&event)) {
         sites[reset->site].resets.push_back(*reset);
       } else if (const auto* resume = std::get_if<ResumeEvent>(&event)) {
@@ -107,6 +108,11 @@ class ShardChecker {
       }
     });
     RETURN_IF_ERROR(hash);
+    if (has_id_reuse && context_.history_version < 4) {
+      return Error{
+          "the history is of release 0.4.0, in which an id_reuse event began a new task; check it "
+          "with that release"};
+    }
     for (auto& [site, events] : sites) {
       check_refused_writes(context_, site, events, totals);
       resolve_purged_tasks(events);

@@ -156,11 +156,6 @@ void check_purges(const RunContext& context, std::uint32_t site, const SiteEvent
       std::ranges::none_of(events.feed_pages, &FeedPageEvent::is_final)) {
     return;
   }
-  if (context.history_version < 4 && events.has_id_reuse) {
-    totals.errors.emplace_back(
-        "the history has an id_reuse event of release 0.4.0, in which it began a new task; check "
-        "it with that release");
-  }
   PurgeCheck check(context, site, events, totals);
   for (const auto& [task_id, task] : events.tasks) {
     check.check_age(task_id, task);

@@ -40,7 +40,6 @@ struct SiteEvents {
   std::vector<LedgerResetEvent> resets;
   std::vector<ResumeEvent> resumes;
   std::vector<EventPageEvent> event_pages;
-  bool has_id_reuse = false;
 };
 
 // From the request to the reply.

@@ -97,6 +97,33 @@ TEST_F(PurgeTest, PurgedIdIsCreatedAndPickedAgain) {
                                      testing::HasSubstr("1 picks precede the final feed")}));
 }
 
+TEST_F(PurgeTest, HistoryInWhichAnIdBeganANewTaskIsRefused) {
+  struct Version3History final : HistorySource {
+    [[nodiscard]] std::uint32_t get_version() const override { return 3; }
+    Result<> read_blocks(std::uint32_t shard, const BlockCallback& callback) const override {
+      return memory.read_blocks(shard, callback);
+    }
+    MemoryHistory memory;
+  } history;
+  add_reuse(SubmitResult::kCreated);
+  write_history(history.memory);
+  const Result<Report> report = check_history(scenario, history, 1);
+  ASSERT_FALSE(report);
+  EXPECT_THAT(report.error().message, testing::HasSubstr("check it with that release"));
+}
+
+TEST_F(PurgeTest, ConsumerGetsAPickAgainAfterAReset) {
+  const std::uint64_t restored_position = (std::uint64_t{1} << kFeedSequenceBits) + 1;
+  add_event(FeedPageEvent{3s, 0, 10ms, 0, {{1, "t", 1, 0}}, false});
+  add_event(LedgerResetEvent{4s, 0, /*retained_time=*/0s});
+  add_final_state("t", TaskState::kPicked);
+  add_event(FeedPageEvent{21s, 0, 10ms, 0, {{restored_position, "t", 1, 0}}, true});
+  add_event(FeedPageEvent{22s, 0, 10ms, restored_position, {}, true});
+  expect_no_violation();
+  add_event(FeedPageEvent{6s, 0, 10ms, 1, {{restored_position, "t", 1, 0}}, false});
+  expect_violation("P3: the pick is counted at feed positions");
+}
+
 TEST_F(PurgeTest, ReusedIdIsRejectedWithoutAReset) {
   add_reuse(SubmitResult::kRejected);
   add_final_state("t", TaskState::kMissing);
