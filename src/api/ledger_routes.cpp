@@ -386,12 +386,16 @@ Result<> choose_history(ApiHandler& api, const RouteRequest& request, HttpCallba
        callback = std::move(callback)](BrainTime now, const ReplicaQueryResult& result) mutable {
         bool has_data = false;
         bool has_leader = false;
+        bool is_replaced = false;
         site.replicas.clear();
         for (const proto::ReplicaReport* report : result.get_reports()) {
           site.replicas.push_back(BrainId{report->brain_id()});
           has_data |= report->generation() == generation && report->last_index() > 0;
           has_leader |= report->generation() == generation && report->has_leader_id() &&
                         report->role() != "recovering";
+          is_replaced |= report->generation() == generation
+                             ? report->is_replaced()
+                             : report->generation() > generation && !report->is_replaced();
         }
         if (!has_data) {
           return callback(
@@ -400,7 +404,7 @@ Result<> choose_history(ApiHandler& api, const RouteRequest& request, HttpCallba
         }
         proto::AdminRequest choice;
         choice.mutable_choose_history()->set_generation(generation);
-        choice.mutable_choose_history()->set_starts_generation(!has_leader);
+        choice.mutable_choose_history()->set_starts_generation(is_replaced && !has_leader);
         broadcast_change(now, api, site, bind_to_reports(choice, result), callback);
       });
   return {};

@@ -208,6 +208,10 @@ Result<> run_choose(const GlobalOptions& options, const LedgerArguments& argumen
   RETURN_IF_ERROR(session->wait_for_leader(
       [&] { return session->status.at("generation") == *arguments.generation; }));
   print_status(options, session->status);
+  if (!options.is_json) {
+    fmt::print(
+        "\nIf `fleetbrain status` shows a hold, no task is assigned until `ledger resume`.\n");
+  }
   return {};
 }
 

@@ -255,6 +255,7 @@ Status Node::get_status(BrainTime now) const {
                 .election_timeout = node.state.timing.get_election_timeout(now),
                 .waiting_reason = node.recovery ? node.recovery->describe_progress()
                                                 : node.state.records.read_error};
+  status.is_replaced = node.state.rival || node.state.records.get_replacing_generation() != 0;
   if (node.state.rival) {
     status.rival_id = node.state.rival->member_id;
   }

@@ -199,6 +199,7 @@ struct Status {
   std::vector<MemberStatus> members;
   bool is_changing_membership = false;
   Duration election_timeout{};
+  bool is_replaced = false;          // By a rival, or according to this member's records.
   std::optional<MemberId> rival_id;  // Holds the history that has suspended this member.
   std::string waiting_reason;        // What a recovery, or a leader's member change, waits for.
 };

@@ -20,6 +20,9 @@ That existing mechanism gives a hold, overrides the records, and makes it the la
 **Wrong guess.** The task counts in `ledger status` were to say what each history holds. After `SIGKILL` they showed 0 of 3 tasks,
 because a replica without a quorum applies nothing. The `detail` therefore also names the entries that the other history may lack.
 
+At first any chosen history without a leader started a hold. In 3 of 3,600 seeds with a recovery, the choice met an ordinary election, and stopped
+a healthy site. The hold now needs evidence that the chosen history was replaced.
+
 **Cost.** An old member that returns with entries beyond the origin is unready until the command, or until it is added again.
 That is usual after a recovery under load, and for every generation that release 0.4.0 started, which has no origin.
 A suspension is in memory: after a restart, only the records or a new contact stop that history.

@@ -13,5 +13,8 @@ for each robot and resolution, and four parsers in two directories each listed i
 A reader lists again until it sees no unread file, because one listing can miss both a merged file and its inputs.
 Names are migrated at ledger version 5, when no member can return to 0.4.0. Until then, a 0.4.0 brain that shares the directory keeps its own.
 
-**Cost.** A write takes two syncs in place of one. A damaged file stops a cold start of its site until it is replaced, as an unreadable directory does.
+**Wrong guess.** Any damaged file was to stop a recovery. The audit corrupts every file of one replica after another, which a site must survive
+by itself, and its next recovery was refused. A damaged file in the data directory is therefore set aside, as a corrupt store is.
+
+**Cost.** A write takes two syncs in place of one. A damaged file in `secrets/`, where an operator collects records, stops a cold start of its site until it is replaced.
 Old purge positions are no longer removed; version 5 writes none.

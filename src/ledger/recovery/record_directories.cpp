@@ -35,7 +35,16 @@ RecordDirectories::~RecordDirectories() {
 
 Result<> RecordDirectories::read_records(const Operation& read) const {
   RETURN_IF_ERROR(read(secrets_directory_));
-  const Result<> result = data_directory_.empty() ? Result<>() : read(data_directory_);
+  if (data_directory_.empty() || read(data_directory_)) {
+    return {};
+  }
+  // A corrupt disk counts as an empty one. A replica writes the records of its state at each start.
+  for (const std::filesystem::path& path : set_aside_damaged_files(data_directory_)) {
+    log_event(
+        LogLevel::kError, "ledger_failed",
+        {{"message", resolve_pinned_paths(path.string()) + " is damaged, and was set aside"}});
+  }
+  const Result<> result = read(data_directory_);
   return result ? result : Error{resolve_pinned_paths(result.error().message)};
 }
 

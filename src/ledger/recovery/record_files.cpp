@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <array>
+#include <cstdio>
 #include <map>
 
 #include "support/common/check.h"
@@ -20,6 +21,7 @@ using FileNames = std::set<std::string>;
 constexpr std::string_view kFilePrefix = "v2-site-";
 constexpr std::string_view kFileSuffix = ".records";
 constexpr std::size_t kMaxFileCount = 8;  // Of one site.
+constexpr std::size_t kMaxFileBytes = 1 << 30;
 
 std::string make_file_name(SiteId site_id, std::string_view content) {
   std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
@@ -59,7 +61,7 @@ Result<FileNames> list_files(const path& directory) {
 
 // Adds nothing if a merge has removed the file.
 Result<> read_record_file(const path& file_path, SiteId site_id, RecordLines& lines) {
-  const Result<std::string> content = read_file(file_path, /*max_bytes=*/1 << 30);
+  const Result<std::string> content = read_file(file_path, kMaxFileBytes);
   if (std::error_code error; !content) {
     return exists(file_path, error) || error ? Result<>(content.error()) : Result<>();
   }
@@ -127,6 +129,21 @@ Result<RecordLines> read_record_lines(const path& parent_directory, std::optiona
     unchanged_count = read_names.size() == read_count ? unchanged_count + 1 : 0;
   }
   return lines;
+}
+
+std::vector<path> set_aside_damaged_files(const path& parent_directory) {
+  const path directory = parent_directory / kRecordDirectoryName;
+  const Result<FileNames> names = list_files(directory);
+  std::vector<path> damaged_paths;
+  for (const std::string& name : names ? *names : FileNames{}) {
+    const std::optional<SiteId> site_id = parse_file_name(name);
+    const Result<std::string> content = read_file(directory / name, kMaxFileBytes);
+    if (site_id && content && name != make_file_name(*site_id, *content) &&
+        std::rename((directory / name).c_str(), (directory / (name + ".damaged")).c_str()) == 0) {
+      damaged_paths.push_back(directory / name);
+    }
+  }
+  return damaged_paths;
 }
 
 Result<> merge_record_files(const path& parent_directory) {

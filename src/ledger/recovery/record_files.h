@@ -5,6 +5,7 @@
 #include <set>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "fleetbrain/identifiers.h"
 #include "fleetbrain/result.h"
@@ -26,6 +27,9 @@ Result<> add_record_lines(const std::filesystem::path& parent_directory, SiteId 
 // Fails if one of those files is damaged, but not if the directory does not exist.
 Result<RecordLines> read_record_lines(const std::filesystem::path& parent_directory,
                                       std::optional<SiteId> site_id = std::nullopt);
+// Renames each file that does not match its checksum, so that it no longer counts. Returns those.
+std::vector<std::filesystem::path> set_aside_damaged_files(
+    const std::filesystem::path& parent_directory);
 // Replaces the files of each site that has many by one.
 Result<> merge_record_files(const std::filesystem::path& parent_directory);
 // Moves the records of earlier releases whose names start with `prefix` into a file of `site_id`.

@@ -34,6 +34,7 @@ void encode_report(const NodeContext& context, const ReplicaStatus& status,
   report.set_applied_index(status.applied_index);
   report.set_task_count(status.task_count);
   report.set_pick_count(status.pick_count);
+  report.set_is_replaced(status.is_replaced);
   if (status.rival_id) {
     report.set_rival_id(status.rival_id->value);
   }

@@ -31,7 +31,8 @@ struct ReplicaStatus {
   std::uint64_t applied_index = 0;
   std::uint64_t task_count = 0;  // Ever submitted.
   std::uint64_t pick_count = 0;
-  std::optional<BrainId> rival_id;                // See raft::Status.
+  bool is_replaced = false;  // See raft::Status for these two.
+  std::optional<BrainId> rival_id;
   std::vector<std::uint32_t> quarantined_stores;  // Their numbers, oldest first.
   std::uint32_t ledger_version = 0;  // The site's active version; 0 while the replica is stopped.
   std::string detail;                // Why the replica is not healthy, or which member is too old.

@@ -188,6 +188,7 @@ ReplicaStatus Replica::get_status(BrainTime now) const {
           .applied_index = status.applied_index,
           .task_count = record.submitted_count(),
           .pick_count = record.pick_count(),
+          .is_replaced = status.is_replaced,
           .rival_id = status.rival_id,
           .ledger_version = get_ledger_version(),
           .detail = std::move(detail)};
