@@ -1,6 +1,7 @@
 #include "protocol/fragment_sender.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 
 #include "support/common/bytes.h"
@@ -55,6 +56,12 @@ bool FragmentSender::handle_resend_request(Duration now, std::string_view body) 
   }
   const auto transfer = std::ranges::find(transfers_, message_id, &Transfer::message_id);
   if (transfer == transfers_.end()) {
+    // On a long route, later messages have evicted it. The request still shows a heavy loss.
+    std::size_t missing_count = 0;
+    for (std::size_t index = 0; index < body.size(); ++index) {
+      missing_count += std::popcount(get_bytes(body)[index]);
+    }
+    truncation_count_ += missing_count > 8 * body.size() / 3 ? 1 : 0;
     return true;
   }
   std::vector<std::uint16_t> indices;

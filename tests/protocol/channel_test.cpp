@@ -115,6 +115,25 @@ TEST_F(ChannelTest, PacingTimeSpreadsAMessageAndTheReceiverReportsProgress) {
   EXPECT_EQ(downlink_packets.size(), 3);
 }
 
+TEST_F(ChannelTest, ScatteredLossIsNoTruncation) {
+  uplink_losses = {1, 5, 30, 34};
+  expect_delivery(make_data(kFrameBytes));
+  EXPECT_FALSE(downlink_packets.empty());
+  EXPECT_EQ(pair.get_truncation_count(), 0);
+}
+
+TEST_F(ChannelTest, ALostEndIsATruncationEvenAfterTheMessageHasExpired) {
+  for (const Duration lifetime : {kLifetime, Duration{8ms}}) {
+    const std::uint64_t initial_count = pair.get_truncation_count();
+    for (std::size_t index = 20; index < 61; ++index) {
+      uplink_losses.insert(uplink_packets.size() + index);
+    }
+    ASSERT_TRUE(pair.send_data(make_data(kFrameBytes), lifetime));
+    pair.run_until(pair.now + 1s);
+    EXPECT_GT(pair.get_truncation_count(), initial_count);
+  }
+}
+
 TEST_F(ChannelTest, SmallMessageOvertakesAPacedLargeOne) {
   ASSERT_TRUE(pair.send_data(make_data(1 << 20), kLifetime));
   ASSERT_TRUE(pair.send_data("probe", kLifetime));

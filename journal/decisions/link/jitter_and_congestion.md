@@ -61,6 +61,19 @@ Two or three seeds had hidden how often a contended cell stalls. Means of avoida
 | Outliers count in full after a queue has shown; probes every 75 ms only before an arm yields size | 7 | 579 (1) | 304 (0) |
 | **The target doubles 2.3 times, not 3** | 7 | 204 (0), at 7.6 Hz against 7.9 | 365 (0), at 6.1 Hz against 6.3 |
 
+## Results
+
+Seeds 11-13, full size, virtual time.
+
+| Scenario | Frame at p10, kB | Working arms' ppm | Failover p99, ms | Cold start, ms |
+|---|---|---|---|---|
+| `noisy_link` | 20 | 5-14 | 677-806 | 741-834 |
+| `two_racks` | 20 | 12-31 | 706-996 | 711-818 |
+
+The last arms of `two_racks` are idle ones that lose both brains while still in their slow start, and so probe every 250-400 ms. Probes every 100 ms after
+8 s without a peak of delay cut the longest recovery from 1,141-1,443 to 1,006-1,142 ms, but not the failover's p99 (754-849), and
+`contended_two_streams` missed its rate on one seed. They were not kept. A held arm also needs up to its period of 400 ms to notice any failure.
+
 ## Timing rules of 1cf4112a
 
 Means of seeds 1-8, avoidable ppm.

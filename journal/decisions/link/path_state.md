@@ -45,6 +45,10 @@ Only a loss, or a reassembly that lasted until the resend, counts. Behind a poli
 
 A policer below the nominal demand needs smaller frames, so a loss at the longest pacing time lowers the byte budget.
 
+At 30 Hz on a route of 300 ms, a fuzzer seed then stayed in fallback for good. The path's record held four requests, and the sender four messages,
+so both had forgotten a request before its fate was known. The record now covers two round trips, and a heavy loss of an evicted message counts.
+Such an arm, with 20 kB behind a policer at a third of its demand, still has up to 3.6% fallback (four seeds): each step of the limit takes two round trips.
+
 ## The arm without a reply
 
 The first guess was the brain's window of finished messages. The cause was in the robot: after three losses it paced each request over its link's

@@ -12,6 +12,8 @@ namespace {
 
 // The jitter and the loss rate are means of about this many requests.
 constexpr int kMeanSampleCount = 32;
+// Replies to this many of the newest requests are matched, however old those are.
+constexpr int kMinRequestCount = 4;
 // Fragments that arrive over a longer time have been paced or resent.
 constexpr Duration kMaxJitterSpread = 80ms;
 // A request and its chunk can take this much longer than a probe and its reply, without a queue.
@@ -67,6 +69,11 @@ void PathState::record_request(RobotTime now, const proto::ChunkRequest& message
   push_newest(requests_,
               Request{message.sequence(), now, static_cast<std::uint32_t>(message.ByteSizeLong()),
                       static_cast<std::uint8_t>(message.extra_reply_count() + 1)});
+  // At a high rate on a long route, more requests are in flight before a probe can show their fate.
+  const auto outdated = std::find_if(
+      requests_.begin() + kMinRequestCount, requests_.end(),
+      [&](const Request& request) { return request.send_time < now - 2 * get_base_delay(); });
+  std::fill(outdated, requests_.end(), Request{});
 }
 
 void PathState::record_truncation(RobotTime now) {

@@ -112,7 +112,7 @@ class PathState {
   // inherit_measurements replaces the remaining fields.
   RoundTripWindow round_trips_;
   BurstLimit burst_limit_;
-  std::array<Request, 4> requests_;     // Newest first.
+  std::array<Request, 24> requests_;    // Newest first.
   RobotTime probe_time_;                // Of the newest answered probe.
   std::uint64_t arrived_sequence_ = 0;  // The newest that the owner is known to have received.
   std::array<Duration, 2> min_round_trips_{1h, 1h};  // Newest first.

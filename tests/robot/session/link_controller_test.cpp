@@ -410,6 +410,24 @@ TEST(LinkControllerTest, AShedRobotsPeriodLeavesTimeForItsRecovery) {
   EXPECT_EQ(link.get_degradation(), proto::LINK_DEGRADATION_SHEDDING);
 }
 
+TEST(LinkControllerTest, AProbeShowsLossesWithManyRequestsInFlight) {
+  ScriptedLink link(kNominalBytes, kMinBytes, /*exchange_count=*/0);
+  link.owner.port = 2;
+  link.controller.select_path(link.owner, /*has_failed=*/false);
+  link.controller.get_paths().get_active_path().set_base_delay(700ms);
+  link.exchange_probe(690ms);
+  link.send_request();
+  link.send_probe();
+  proto::DownlinkMessage reply;
+  reply.mutable_probe_reply()->set_send_time_ns(to_nanoseconds(link.now));
+  for (int index = 0; index < 7; ++index) {
+    link.send_request();
+  }
+  link.controller.record_downlink(link.now, link.owner, reply);
+  link.send_request();
+  EXPECT_EQ(link.controller.get_path().get_consecutive_loss_count(), 1);
+}
+
 TEST(LinkControllerTest, AFormerOwnersReplyDoesNotLowerTheBaseDelay) {
   LinkController controller(make_link_options(256, 256), /*random_seed=*/1);
   const Endpoint owner{.port = 1};
