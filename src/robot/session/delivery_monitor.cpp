@@ -7,9 +7,11 @@ namespace {
 
 // A robot tries this many standbys in a row. It then waits, twice as long after each further move.
 constexpr int kPromptMoveCount = 3;
-constexpr int kMaxMoveDoublingCount = 3;
+// Behind a queue a move rarely helps, and its ledger calls add to the queue.
+constexpr int kMaxMoveDoublingCount = 1;
+constexpr int kMaxQueuedMoveDoublingCount = 3;
 // After leaving a failed path, a robot rejects at most this many standbys. Each costs a commit, and
-// the ledger may have no better one.
+// the ledger may have no better one. One always remains, or the robot would alternate between two.
 constexpr int kMaxRejectionCount = 2;
 
 // Completes a sentence about a path, for the operator. `fault` is not PATH_FAULT_NONE.
@@ -33,6 +35,7 @@ void DeliveryMonitor::record_overdue_request(RobotTime now, RobotTime send_time)
 }
 
 void DeliveryMonitor::handle_reply(RobotTime now, bool is_late) {
+  previous_fault_ = proto::PATH_FAULT_NONE;
   wait_start_time_ = RobotTime::max();
   overdue_time_.reset();
   if (is_late) {
@@ -99,7 +102,9 @@ void DeliveryMonitor::offer_move(RobotTime now) {
   }
   offer_time_ =
       now + (timing_.is_coverage_critical() ? kMaxRecoveryStep : timing_.get_turnaround());
-  const int doubling_count = std::min(move_count_ - kPromptMoveCount, kMaxMoveDoublingCount);
+  const int doubling_count =
+      std::min(move_count_ - kPromptMoveCount,
+               get_link().has_queue() ? kMaxQueuedMoveDoublingCount : kMaxMoveDoublingCount);
   if (timing_.is_coverage_critical() &&
       (doubling_count < 0 || now >= move_time_ + kMaxFailoverTime * (1 << doubling_count))) {
     context_.leases.get_detector().request_handover(now,
@@ -132,6 +137,7 @@ bool DeliveryMonitor::accepts_standby(RobotTime now, bool has_capacity,
 
 bool DeliveryMonitor::handle_owner_change(RobotTime now) {
   const bool has_path_failed = has_failed(now);
+  previous_fault_ = has_path_failed ? get_record().get_fault() : proto::PATH_FAULT_NONE;
   get_record().record_departure(now, has_path_failed);
   get_link().select_path(context_.leases.get_active_grant()->endpoint, has_path_failed);
   wait_start_time_ = RobotTime::max();
@@ -139,7 +145,7 @@ bool DeliveryMonitor::handle_owner_change(RobotTime now) {
   if (has_path_failed) {
     ++move_count_;
     move_time_ = now;
-    remaining_rejection_count_ = move_count_ <= kPromptMoveCount ? kMaxRejectionCount : 0;
+    remaining_rejection_count_ = move_count_ <= kPromptMoveCount ? kMaxRejectionCount : 1;
   }
   return has_path_failed;
 }
@@ -171,8 +177,10 @@ proto::PathFault DeliveryMonitor::get_fault() const {
   const bool is_repeated =
       move_count_ > 0 || record.get_failure_count() >= FailoverDetector::kMinFailureCount;
   const bool is_current = !context_.leases.get_detector().is_owner_silent();
-  return is_repeated && is_current && !get_link().has_queue() ? record.get_fault()
-                                                              : proto::PATH_FAULT_NONE;
+  if (!is_repeated || !is_current || get_link().has_queue()) {
+    return proto::PATH_FAULT_NONE;
+  }
+  return record.get_fault() != proto::PATH_FAULT_NONE ? record.get_fault() : previous_fault_;
 }
 
 std::string DeliveryMonitor::describe_fault() const {

@@ -124,7 +124,7 @@ TEST_F(PathFaultTest, AFaultOfAllPathsBacksOffAndIsNotReportedAsCongestion) {
     brain.loses_request = match_all_requests;
   }
   cluster.run_for(30s);
-  EXPECT_LE(count_owner_changes(), 9);
+  EXPECT_LE(count_owner_changes(), 3 + 30 / 2);
   EXPECT_LE(cluster.find_messages(kRequestCase, start_time).size(), 300);
   EXPECT_EQ(get_link_report().path_fault(), proto::PATH_FAULT_LOST_REQUESTS);
   EXPECT_EQ(get_link_report().degradation(), proto::LINK_DEGRADATION_NONE);
@@ -136,6 +136,31 @@ TEST_F(PathFaultTest, AFaultOfAllPathsBacksOffAndIsNotReportedAsCongestion) {
   cluster.run_for(kRecoveryTimeLimit);
   EXPECT_EQ(cluster.ticks.back().source, CommandSource::kChunk);
   EXPECT_EQ(cluster.get_status().refusal, "");
+}
+
+TEST_F(PathFaultTest, ARobotWhosePathsHaveAllFailedFindsTheOneThatRecovers) {
+  brain_count = 3;
+  BrainId previous_owner_id;
+  cluster.modify_sync_reply = [&, choose_next_brain = cluster.modify_sync_reply](
+                                  const proto::SyncRequest& request, proto::SyncReply& reply) {
+    // The least loaded brain is the one that the robot has just left.
+    if (const BrainId owner_id = cluster.get_status().owner_id; owner_id != previous_owner_id) {
+      standby_index = std::exchange(previous_owner_id, owner_id).value + brain_count - 1;
+    }
+    choose_next_brain(request, reply);
+  };
+  for (std::uint32_t index = 0; index < brain_count; ++index) {
+    for (ScriptedBrain& brain : cluster.brains) {
+      brain.loses_request = match_all_requests;
+    }
+    cluster.run_for(15s);
+    const RobotStatus status = cluster.get_status();
+    const std::uint32_t recovered_index = (status.owner_id.value + 1 + index % 2) % brain_count;
+    cluster.brains.at(recovered_index).loses_request = nullptr;
+    cluster.run_for(5s);
+    EXPECT_EQ(cluster.get_status().owner_id, BrainId{recovered_index});
+    EXPECT_EQ(cluster.ticks.back().source, CommandSource::kChunk);
+  }
 }
 
 TEST_F(PathFaultTest, TheFirstChunkOfADistantStandbyIsInTime) {
