@@ -38,7 +38,7 @@ The 296 cases take 4,200 s in total, and 714 s of CPU time. The system tests tak
 | One queue on disjoint cores, then the batch work | Estimated at 13 + 11 minutes, from the jobs' times. Not run |
 | The same, with the batch work under `SCHED_IDLE` on the same cores | Chosen |
 
-A case gets two cores, a system test two to four, and three or four under a sanitizer. In two runs at a load average of up to 90, about 750 such jobs
+A case gets two cores, a system test two to four, and three or four under a sanitizer. In two earlier runs at a load average of up to 90, about 750 such jobs
 had no failure that depended on timing. `packet_limit_starves_active_arm` needs four cores. On two it would end in `ERROR`, which its entry allows, so it gets six.
 
 What went wrong:
@@ -55,11 +55,31 @@ What went wrong:
 |---|---|---|
 | A scenario | About 1 s per 1,000 robot-seconds, for each seed | Five seeds up to 20,000 robot-seconds, and one above |
 | The two design points, on five seeds | About 2,400 s for one run of the smaller | None |
-| clang-tidy | | The affected units of the unity build: at most 118, in place of each file |
+| clang-tidy | 38 minutes for the unity build | The affected units of the unity build: about 120, in place of each file |
 | Unit tests under ThreadSanitizer | 1,900 s | Without the 630 s of programs that start no thread |
-| Planted bugs | 38 minutes for 20 of the 39 | Those whose entry, edited files or detector have changed |
+| Planted bugs | 48 minutes for 38 of the 39 | Those whose entry, edited files or detector have changed |
 
 The builds take 47 CPU minutes with ASan and UBSan, 22 with TSan, and 9.5 for release 0.4.0. 3,000 fuzzer seeds take 8.
+
+## The first whole run
+
+At 0961f618, 521 jobs took 17.5 minutes and 366 CPU minutes. The limit for that work on 32 cores is 11.4 minutes. Other processes took about a fifth of the
+host. The release build was mostly in the cache, and adds about 20 CPU minutes without it; the sanitizers' builds were not. Ten jobs failed, each by a fault of the product or of a test.
+
+| Stage | Start, s | End, s | CPU time, s |
+|---|---|---|---|
+| `build` | 0 | 459 | 5,475 |
+| `scenarios` | 459 | 1,029 | 3,319 |
+| `planted_bugs`, 38 of 39 | 1 | 1,019 | 2,878 |
+| `lint` | 0 | 634 | 2,300 |
+| `asan`, `asan_system` | 459 | 896 | 2,047 |
+| `tsan`, `tsan_system` | 265 | 896 | 1,888 |
+| `sweep`, `seeds` | 268 | 652 | 1,802 |
+| `cases`, `system`, `test` | 0 | 898 | 1,457 |
+| The other eight | 5 | 853 | 739 |
+
+All but three jobs had ended at 898 s. The last were a planted bug that was missed, and so ran all its 10,000 seeds, and two scenarios with large frames,
+whose cost the robot-seconds underestimate. Those two now start early. A whole `--full` run has not been timed.
 
 ## Known failures
 
