@@ -33,6 +33,18 @@ bool is_code(std::string_view text) {
          (has_digit(text) || (absl::ascii_islower(text[0]) && has_any_of(text, "-_./")));
 }
 
+// Digits and the letters of each case are one class. Any other byte is a class of its own.
+std::string list_character_classes(std::string_view text) {
+  std::set<char> classes;
+  for (const char character : text) {
+    classes.insert(absl::ascii_isdigit(character)   ? '0'
+                   : absl::ascii_islower(character) ? 'a'
+                   : absl::ascii_isupper(character) ? 'A'
+                                                    : character);
+  }
+  return {classes.begin(), classes.end()};
+}
+
 auto get_label_shape(std::string_view text) {
   return std::tuple(has_digit(text), std::ranges::any_of(text, absl::ascii_islower),
                     std::ranges::any_of(text, absl::ascii_isupper), has_any_of(text, ":=*"),
@@ -59,9 +71,13 @@ std::ptrdiff_t count_text_cells(const CsvRow& row) {
 
 }  // namespace
 
-void SummaryRowDetector::add_id(const std::string& id) {
+void SummaryRowDetector::add_row(const CsvRow& row, const std::string& id) {
   if (file_row_count_++ == 0) {
     first_id_ = id;
+    first_cell_count_ = row.size();
+  }
+  if (row.size() >= first_cell_count_) {
+    full_row_shapes_.insert(list_character_classes(id));
   }
   id_step_ = std::gcd(id_step_, parse_integer<std::uint64_t>(id).value_or(0));
   if (is_code(id)) {
@@ -73,23 +89,32 @@ void SummaryRowDetector::add_id(const std::string& id) {
 }
 
 bool SummaryRowDetector::is_foreign_label(const CsvRow& row, const std::string& id) const {
+  if (id.size() == 1 && has_letter(id)) {
+    return false;
+  }
+  // A row that lacks cells needs an id like that of a full row.
+  if (row.size() < first_cell_count_ &&
+      (!full_row_shapes_.contains(list_character_classes(id)) ||
+       (row.size() == 1 && !has_digit(id) && absl::ascii_isupper(id[0])))) {
+    return true;
+  }
   if (is_code(id)) {
     // A date or a page number on a line of its own.
     return row.size() == 1 && has_letter(first_id_) && !has_letter(id) &&
            !parse_integer<std::uint64_t>(id);
   }
   // A word in lower case is a name if its row describes an item.
-  if (id.size() == 1 ||
-      (std::ranges::all_of(id, absl::ascii_islower) && count_text_cells(row) > 1)) {
+  if (std::ranges::all_of(id, absl::ascii_islower) && count_text_cells(row) > 1) {
     return false;
   }
   if (code_lengths_.empty()) {
     return get_label_shape(id) != get_label_shape(first_id_);
   }
   // A random code can lack a digit by chance.
-  return !code_lengths_.contains(id.size()) || !std::ranges::all_of(id, [&](char character) {
-    return code_alphabet_.test(static_cast<unsigned char>(character));
-  });
+  return !has_letter(id) || !code_lengths_.contains(id.size()) ||
+         !std::ranges::all_of(id, [&](char character) {
+           return code_alphabet_.test(static_cast<unsigned char>(character));
+         });
 }
 
 bool SummaryRowDetector::is_total_of_ids(const CsvRow& row, std::uint64_t id) {
@@ -109,17 +134,16 @@ bool SummaryRowDetector::is_total_of_ids(const CsvRow& row, std::uint64_t id) {
   return id <= row_count_ || id == id_sum_ || (column != nullptr && id == column->group_id_sum);
 }
 
-// Among ids that are all labels, only its numbers tell a row of totals.
+// Only its numbers tell a row of totals whose label looks like the other ids.
 bool SummaryRowDetector::has_only_totals(const CsvRow& row, const std::string& id) {
-  return !is_code(id) && id.size() > 1 && row.size() > 1 && row_count_ > 1 &&
-         std::ranges::all_of(row,
-                             [&](const auto& cell) {
-                               const double sum = columns_[std::string(cell.first)].sum;
-                               return &cell.second == &id ||
-                                      (is_formatted_number(cell.second) && sum > 0 &&
-                                       std::abs(parse_amount(cell.second) - sum) < 1e-9 * sum);
-                             }) &&
-         (!has_digit(id) || !has_digit(first_id_));
+  const auto is_text_or_sum = [&](const auto& cell) {
+    const double sum = columns_[std::string(cell.first)].sum;
+    return !is_formatted_number(cell.second) ||
+           std::abs(parse_amount(cell.second) - sum) < 1e-9 * sum;
+  };
+  return !is_code(id) && !has_digit(id) && id.size() > 1 && row_count_ > 1 &&
+         (count_text_cells(row) == 1 || std::ranges::all_of(id, absl::ascii_islower)) &&
+         count_text_cells(row) < std::ssize(row) && std::ranges::all_of(row, is_text_or_sum);
 }
 
 Result<> SummaryRowDetector::check_row(const CsvRow& row, const std::string& id) {

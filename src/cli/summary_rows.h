@@ -12,11 +12,11 @@ namespace fleetbrain {
 
 // Finds the titles, totals and footers of a report by one rule, in any language: the id of such a
 // row lacks the shape of the file's other ids. It is a label among codes, or a count or a sum.
-// Every id must pass through add_id, and then every row through check_row, in the file's order.
+// Every row must pass through add_row, and then through check_row, in the file's order.
 // `id` refers to its cell of `row`.
 class SummaryRowDetector {
  public:
-  void add_id(const std::string& id);
+  void add_row(const CsvRow& row, const std::string& id);
   Result<> check_row(const CsvRow& row, const std::string& id);
 
  private:
@@ -34,6 +34,8 @@ class SummaryRowDetector {
 
   // Of the whole file.
   std::string first_id_;
+  std::size_t first_cell_count_ = 0;
+  std::set<std::string> full_row_shapes_;  // Of ids in rows with at least that many cells.
   std::uint64_t file_row_count_ = 0;
   std::uint64_t id_step_ = 0;  // The greatest common divisor of the numeric ids.
   std::bitset<256> code_alphabet_;

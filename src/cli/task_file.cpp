@@ -86,7 +86,7 @@ Result<std::vector<Json>> parse_task_rows(const std::string& path, const std::st
     // The second pass reports the file's first error.
     std::ignore = read_csv_rows(text, "id", [&](const CsvRow& row) -> Result<> {
       if (const std::string* id = find_id_cell(row)) {
-        detector.add_id(*id);
+        detector.add_row(row, *id);
       }
       return {};
     });

@@ -90,11 +90,14 @@ def test_footer_in_any_words_is_refused(cluster: LocalCluster, tmp_path: Path) -
     header = "id,payload.bin,payload.quantity\n"
     footers = ["Everything,,18", "End of report,,", "Printed by,J. Smith,", "Generated,2027-01-10,",
                "Page 1 of 1,,", "*** END ***,,", "2 rows selected.,,", "Lines:2,,", "kaikki,,18",
-               "Πλήθος,,2", "2,,18", "2,Everything,18", "CONFIDENTIAL,,"]
+               "Πλήθος,,2", "2,,18", "2,Everything,18", "CONFIDENTIAL,,",
+               "sub-total,,18", "total,all bins,18", "Total(2),,18", "TOTAL2027,,18", "Page1/1,,",
+               "2027-01-10,,", "-,,", "-----,-----,--"]
     files = [f"{header}{ids[0]},A-12,6\n{ids[1]},A-13,12\n{footer}\n" for footer in footers
              for ids in (("SO-17", "SO-18"), ("4501", "4502"), ("SO 1001", "SO 1002"))]
     files += [f"{header}Everything,,18\nSO-17,A-12,6\nSO-18,A-13,12\n",
               f"{header}SO-17,A-12,6\n10.01.2027,,\n",
+              f"{header}Apple,,6\nPear,,12\nTotal,,\n",
               f"{header}Apple,,6\nPear,,12\nFruit,,18\n"]
     for text in files:
         path.write_text(text)

@@ -12,9 +12,9 @@ or a count or a sum. `--all-rows` ends the refusal. A first pass reads all ids, 
 | A row with fewer cells than the others | Misses `Everything,18` in a file of two columns, and refuses optional cells |
 | Sums alone | Misses footers without numbers, and refuses the ids 1, 2, 3 |
 | Compare only with the rows above | Misses a total in the first row, and takes shuffled line numbers for counts |
-| Label against code, with the codes' alphabet and the numbering of the whole file | Chosen |
+| Label against code, with the codes' alphabet and the numbering of the whole file | Chosen. A review then found footers that look like codes, such as `sub-total` and `Page1/1`, so a row that lacks cells needs the character classes of a full row's id |
 
-**Tests.** `tests/system/test_task_csv.py` has 42 footers and totals, and six families of valid ids. `csv_unknown_total_label_becomes_task` passes.
+**Tests.** `tests/system/test_task_csv.py` has 67 footers and totals, and six families of valid ids. `csv_unknown_total_label_becomes_task` passes.
 
 **Cost.** A file that mixes codes with ids such as `Rush order` needs `--all-rows`. A footer with the shape of the ids cannot be told from a task:
 `Page 1` below `Order 7`, or a bare `total` below `apple`. The list of words refused the second. A file of resolutions is not checked, because a footer has no valid resolution and names no task.
