@@ -71,3 +71,52 @@ and the admission of boots. Less CPU time for a chunk would gain nothing here.
 
 The link rules, the scheduler's margins and placement have changed, and were tuned in virtual time, which has no stalls. Do full frames and the
 shorter tails hold on machines that stall? The same 90 machines' sizes and the same seeds answer that, with a third seed.
+
+## Commit 0961f618
+
+**No promise was violated, and all 99,867 picks were saved once.** The cells are seeds 1, 2 and 3, and the phases are from each run's `time_budget.md`.
+These were other machines than those of 0.4.0, and the two versions did not alternate. Seed 1 met worse stalls than any other run.
+
+| Figure | 0.4.0 | This commit | Target |
+|---|---|---|---|
+| Avoidable fallback, ppm | 119; 126 | **346**; 70; 94 | 25 |
+| Of working arms | 59; 70 | **274**; 24; 46 | 25 |
+| Their rate, Hz | 9.62; 9.63 | 9.75; 9.78; 9.78 | 9.75 |
+| Their frame at p10, kB of 20 | 11.1; 11.6 | 16.9; 17.6; 15.1 | 19 |
+| Their plan age at p99, ms | 287; 286 | **343**; 271; 274 | 230 |
+| Failover at p99, ms | | 773; 571; 716 | 400 |
+| Longest recovery, ms | 690; 956 | 788; 578; 580 | 500 |
+| Cold start, ms | 1,422; 1,388 | 985; 977; 1,149 | 800 |
+| Late ticks | 0.44%; 0.46% | 1.07%; 0.54%; 0.53% | |
+| Longest stall of any machine, ms | 70; 103 | 489; 66; 61 | |
+
+| Phase, ms | p50 | p90 | p99 | Last | Limit, p50 |
+|---|---|---|---|---|---|
+| Working arms: observation to arrival | 90; 86; 86 | 130; 125; 126 | 161; 153; 155 | 687; 687; 671 | 56 |
+| Working arms: arrival to start | 26; 26; 26 | 41; 39; 40 | 154; 63; 68 | 597; 405; 656 | 3 |
+| Power-on to the first grant | 213; 214; 205 | 355; 362; 368 | 470; 441; 455 | 583; 585; 625 | 23 |
+| Power-on to the first chunk | 422; 424; 422 | 573; 573; 573 | 664; 671; 658 | 916; 932; 1,137 | 65 |
+| Link back to the first chunk | 179; 186; 211 | 315; 293; 351 | 501; 448; 517 | 601; 495; 580 | 106 |
+| Owner killed to the next owner's first chunk | 284; 359; 316 | 582; 491; 570 | | 622; 571; 716 | 162 |
+| The same for a paused owner | 310; 331; 330 | 465; 466; 441 | | 773; 528; 712 | 162 |
+
+| Brain machines, seed 2 | p50 | p90 | Highest |
+|---|---|---|---|
+| Workers in the model, % of the time | 84 | 85 | 86 |
+| Mean batch size | 2.7 | 2.9 | 3.1 |
+| Ledger syncs, % of the time | 10 | 31 | 55 |
+| Cores: the product, with its system calls | 0.26 | 0.43 | 0.53 |
+| Cores: the tunnel, the kernel and the sampler | 0.64 | 0.79 | 1.07 |
+| Cores: stolen by the host | 0.09 | 0.63 | 1.43 |
+| Cores: idle | 1.85 | 2.24 | 2.34 |
+
+The product's row adds the quantiles of user and system time. The workers' time is the counted batches and chunks at the scenario's batch times.
+The arm machines are as before.
+
+| What stands in the way | Measurement |
+|---|---|
+| Frames: the arms' stalls | The half of the arms without a late tick now has 20 kB at p10 in five of six quartiles, and 18.3 in the sixth; 0.4.0 had 13.5-15.0. The quarter with the most late ticks has 9.8-10.5 kB. Repeated stalls of a robot's own host still count as congestion |
+| Seed 1's fallback: stalls | 86% of its 6,873 fallback ticks without an outage, roaming gap or scene change belong to that quarter. In each seed, three of the four slowest brains share one machine. Seed 2 has no such tick, and seed 3 has 176 |
+| The other fallback: recoveries | In seeds 2 and 3 it follows an outage, a roaming gap or a scene change, or is a skipped tick |
+| Latency: the queue at the workers | It is unchanged, at 86 ms against 56. A round trip is 18 and the mean batch 41, so about 27 ms are queueing and larger batches, at workers that are 84% busy. A brain's median still follows its working arms' chunks (correlation 0.65-0.84) |
+| Cold start: three waits by design | At the median: 210 ms for the grant, most of it the robot's random delay; 55 before the first request; and 92 from the first chunk to its start. The exchange itself takes 45 |
