@@ -21,8 +21,8 @@ Stricter: five excuses for reused ids are gone, a creation after a retained acce
 
 | Finding | Assessment |
 |---|---|
-| The age of a purge may be short by the sum of all backward clock jumps, on any brain and at any time | Looser than needed, but an early purge no longer frees an id |
-| The event check skips a purged task whose every purge a reset can have erased | Wider than its cause, a task that the restore erased. Reported |
+| Looser: the age of a purge may be short by a backward clock jump | Not a false finding, and not as strict as before: a slow clock can now archive a task early, which `docs/retention.md` states. It follows from deleting the clock history, and frees no id. At first the excuse summed all jumps; it is now the largest lag of one brain before the purge |
+| Looser: the event feed may lack the final state of a purged task | A false finding: a restore can erase the task with its events. At first an erasable purge sufficed; the task's creation must now be erasable too |
 | `first_sdk_journal_repeats_picks_in_feed` requires a mark, not an omission | That journal has no feed positions, so nothing can know more |
-| A 0.4.0 brain that only forwards drops `possible_repeat`, by reading its code | `follow_picks` can then repeat a pick after a recovery during an upgrade. Reported |
+| A 0.4.0 brain that only forwards drops `possible_repeat`, by reading its code | `follow_picks` can then repeat a pick after a recovery during an upgrade. `docs/upgrades.md` now says so |
 | The SQLite example skips a real pick of an id that 0.4.0 has released | It is in the upgrade steps |
