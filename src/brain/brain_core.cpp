@@ -176,11 +176,11 @@ void BrainCore::handle_batch_completion(BrainTime now, std::size_t worker_index,
   implementation_->scheduler.get_decoding().handle_queue_change(now);
 }
 
-void BrainCore::handle_decoding_completion(BrainTime now, std::size_t job_index,
-                                           Result<SharedTensors> tensors, Duration duration) {
+void BrainCore::handle_decoding_completion(BrainTime now, std::size_t decoder_index,
+                                           Result<SharedTensors> tensors, Duration wakeup_delay) {
   implementation_->detect_pause(now);
-  implementation_->scheduler.get_decoding().handle_completion(now, job_index, std::move(tensors),
-                                                              duration);
+  implementation_->scheduler.get_decoding().handle_completion(now, decoder_index,
+                                                              std::move(tensors), wakeup_delay);
 }
 
 void BrainCore::recycle_inputs(std::vector<PolicyInput> inputs) {

@@ -43,9 +43,9 @@ class BrainCore {
                                Duration delivery_delay = {},
                                std::span<const InputFault> faults = {});
   // Answers BrainEnvironment::start_decoding. An Error refuses that one request. The
-  // job has occupied its decoder for `duration`.
-  void handle_decoding_completion(BrainTime now, std::size_t job_index,
-                                  Result<SharedTensors> tensors, Duration duration);
+  // decoder woke up `wakeup_delay` after the call, which a decoder that has no pause does not pay.
+  void handle_decoding_completion(BrainTime now, std::size_t decoder_index,
+                                  Result<SharedTensors> tensors, Duration wakeup_delay = {});
   // Optional: returns the argument of BrainEnvironment::start_batch, so that its memory is reused.
   void recycle_inputs(std::vector<PolicyInput> inputs);
   void handle_ledger_response(BrainTime now, std::uint64_t request_id,

@@ -33,13 +33,8 @@ struct DriverLimits {
 
 // A driver's resources for images.
 struct DecodingLimits {
-  // One runs and one waits, so that a decoder needs no call of the core between two jobs.
-  static constexpr int kJobsPerDecoder = 2;
-
   std::size_t decoder_count = 0;  // With 0, the policy gets all tensors as they have arrived.
   std::size_t max_batch_bytes = SIZE_MAX;  // Decoded, of one worker.
-
-  [[nodiscard]] std::size_t get_max_job_count() const { return kJobsPerDecoder * decoder_count; }
 };
 
 // A robot's jobs run one at a time and in the order of its requests, of which some may be skipped.
@@ -66,8 +61,8 @@ class BrainEnvironment : public DatagramSink {
       std::span<const Tensor> /*tensors*/) const {
     return std::size_t{0};
   }
-  // Runs the job on the next idle decoder. Answer with BrainCore::handle_decoding_completion.
-  virtual void start_decoding(std::size_t /*job_index*/, DecodingJob&& /*job*/) {}
+  // Runs the job on an idle decoder. Answer with BrainCore::handle_decoding_completion.
+  virtual void start_decoding(std::size_t /*decoder_index*/, DecodingJob&& /*job*/) {}
   // The worker's next batch will probably consist of these.
   virtual void predict_batch(std::size_t /*worker_index*/,
                              std::span<const SharedTensors> /*tensors*/) {}

@@ -216,25 +216,15 @@ void ChunkService::handle_bulk_output(const BulkOutput& output) {
   unlock_core(lock);
 }
 
-// Only one decoder waits for the core's mutex. The others go on with their next jobs.
-void ChunkService::handle_decoding_completion(DecodingResult result) {
-  std::unique_lock decoding_lock(decoding_mutex_);
-  decoding_results_.push_back(std::move(result));
-  if (decoding_results_.size() > 1) {
-    return;
-  }
-  decoding_lock.unlock();
+void ChunkService::handle_decoding_completion(std::size_t decoder_index,
+                                              Result<SharedTensors> tensors,
+                                              Duration wakeup_delay) {
   std::unique_lock lock(mutex_);
   if (is_stopping_) {
     return;
   }
-  decoding_lock.lock();
-  std::vector<DecodingResult> results = std::exchange(decoding_results_, {});
-  decoding_lock.unlock();
   const BrainTime now = read_brain_clock();
-  for (auto& [job_index, tensors, duration] : results) {
-    core_.handle_decoding_completion(now, job_index, std::move(tensors), duration);
-  }
+  core_.handle_decoding_completion(now, decoder_index, std::move(tensors), wakeup_delay);
   finish_events(now);
   unlock_core(lock);
   // The pixels are still in this core's cache.
@@ -246,8 +236,8 @@ void ChunkService::handle_decoding_completion(DecodingResult result) {
 void ChunkService::unlock_core(std::unique_lock<std::mutex>& lock) {
   auto jobs = std::exchange(decoding_jobs_, {});
   lock.unlock();
-  for (auto& [job_index, job] : jobs) {
-    decoding_pool_.start_job(job_index, std::move(job));
+  for (auto& [decoder_index, job] : jobs) {
+    decoding_pool_.start_job(decoder_index, std::move(job));
   }
 }
 

@@ -75,8 +75,8 @@ class ChunkService final : private BrainEnvironment {
       std::span<const Tensor> tensors) const override {
     return ObservationDecoder::count_decoded_bytes(tensors);
   }
-  void start_decoding(std::size_t job_index, DecodingJob&& job) override {
-    decoding_jobs_.emplace_back(job_index, std::move(job));
+  void start_decoding(std::size_t decoder_index, DecodingJob&& job) override {
+    decoding_jobs_.emplace_back(decoder_index, std::move(job));
   }
   void predict_batch(std::size_t worker_index, std::span<const SharedTensors> tensors) override {
     workers_.at(worker_index).policy->predict_batch(tensors, /*is_final=*/false);
@@ -95,7 +95,8 @@ class ChunkService final : private BrainEnvironment {
   Result<> wait_for_batch(std::size_t worker_index, std::unique_lock<std::mutex>& lock);
   void wake_chunk_thread();
   void handle_bulk_output(const BulkOutput& output);
-  void handle_decoding_completion(DecodingResult result);
+  void handle_decoding_completion(std::size_t decoder_index, Result<SharedTensors> tensors,
+                                  Duration wakeup_delay);
   void set_dscp(int dscp);
   // Releases `lock`, and then wakes the decoders that have new jobs.
   void unlock_core(std::unique_lock<std::mutex>& lock);
@@ -132,9 +133,6 @@ class ChunkService final : private BrainEnvironment {
   std::mutex response_mutex_;
   LedgerResponses responses_;
   bool is_deferring_ = false;  // Written with both mutexes held.
-
-  std::mutex decoding_mutex_;
-  std::vector<DecodingResult> decoding_results_;  // The first one's thread delivers all.
 
   FileDescriptor wakeup_descriptor_;
   FileDescriptor epoll_descriptor_;

@@ -34,43 +34,40 @@ DecodingPool::DecodingPool(const DecodingLimits& limits, std::size_t worker_coun
                            CompletionHandler handle_completion)
     : observation_decoder_(limits.max_batch_bytes * worker_count),
       handle_completion_(std::move(handle_completion)),
-      threads_(limits.decoder_count) {
-  for (std::jthread& thread : threads_) {
-    thread = start_required_thread<std::jthread>(
-        [this](const std::stop_token& stop_token) { run_decoder(stop_token); });
+      decoders_(limits.decoder_count) {
+  for (std::size_t index = 0; index < decoders_.size(); ++index) {
+    decoders_[index].thread = start_required_thread<std::jthread>(
+        [this, index](const std::stop_token& stop_token) { run_decoder(stop_token, index); });
   }
 }
 
-void DecodingPool::start_job(std::size_t job_index, DecodingJob job) {
+void DecodingPool::start_job(std::size_t decoder_index, DecodingJob job) {
+  Decoder& decoder = decoders_.at(decoder_index);
   {
-    const std::lock_guard lock(mutex_);
-    jobs_.emplace_back(job_index, std::move(job));
+    const std::lock_guard lock(decoder.mutex);
+    decoder.job = std::move(job);
+    decoder.start_time = read_brain_clock();
   }
-  wakeup_.notify_one();
+  decoder.wakeup.notify_one();
 }
 
-void DecodingPool::run_decoder(const std::stop_token& stop_token) {
+void DecodingPool::run_decoder(const std::stop_token& stop_token, std::size_t decoder_index) {
   pthread_setname_np(pthread_self(), "decoder");
   // It then preempts no thread when it wakes, such as one that holds the core's mutex.
   const sched_param parameters{};
   pthread_setschedparam(pthread_self(), SCHED_BATCH, &parameters);
-  Duration handler_time{};
+  Decoder& decoder = decoders_[decoder_index];
   while (true) {
-    std::unique_lock lock(mutex_);
-    if (!wakeup_.wait(lock, stop_token, [this] { return !jobs_.empty(); })) {
+    std::unique_lock lock(decoder.mutex);
+    const bool is_idle = !decoder.job;
+    if (!decoder.wakeup.wait(lock, stop_token, [&] { return decoder.job.has_value(); })) {
       return;
     }
-    auto [job_index, job] = std::move(jobs_.front());
-    jobs_.pop_front();
+    DecodingJob job = *std::exchange(decoder.job, std::nullopt);
+    const Duration wakeup_delay = is_idle ? read_brain_clock() - decoder.start_time : 0ns;
     lock.unlock();
-    const BrainTime start_time = read_brain_clock();
-    Result<SharedTensors> tensors = observation_decoder_.decode_tensors(std::move(job.tensors));
-    const BrainTime end_time = read_brain_clock();
-    const Duration decoding_time = end_time - start_time;
-    // A longer handler has waited for a stall, which is not the cost of this robot's images.
-    handle_completion_(
-        {job_index, std::move(tensors), decoding_time + std::min(handler_time, decoding_time)});
-    handler_time = read_brain_clock() - end_time;
+    handle_completion_(decoder_index, observation_decoder_.decode_tensors(std::move(job.tensors)),
+                       wakeup_delay);
   }
 }
 

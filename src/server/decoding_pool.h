@@ -4,6 +4,7 @@
 #include <deque>
 #include <functional>
 #include <mutex>
+#include <optional>
 #include <thread>
 
 #include "brain/brain_environment.h"
@@ -14,34 +15,34 @@ namespace fleetbrain {
 DecodingLimits compute_decoding_limits(std::size_t memory_limit_bytes, std::size_t core_count,
                                        std::size_t worker_count);
 
-struct DecodingResult {
-  std::size_t job_index = 0;
-  Result<SharedTensors> tensors;
-  Duration duration{};  // It includes the time of its thread's previous call of the handler.
-};
-
-// Runs a BrainCore's decoding jobs in order, with one thread for each decoder.
+// One thread for each of a BrainCore's decoders.
 class DecodingPool {
  public:
-  // Called on the pool's threads, concurrently.
-  using CompletionHandler = std::function<void(DecodingResult result)>;
+  // Called on the decoder's thread, which is then idle.
+  using CompletionHandler = std::function<void(
+      std::size_t decoder_index, Result<SharedTensors> tensors, Duration wakeup_delay)>;
 
   // The destructor waits for the running jobs.
   DecodingPool(const DecodingLimits& limits, std::size_t worker_count,
                CompletionHandler handle_completion);
 
-  // Thread-safe, and does not block.
-  void start_job(std::size_t job_index, DecodingJob job);
+  // Thread-safe, and does not block. The decoder must be idle.
+  void start_job(std::size_t decoder_index, DecodingJob job);
 
  private:
-  void run_decoder(const std::stop_token& stop_token);
+  struct Decoder {
+    std::mutex mutex;
+    std::condition_variable_any wakeup;
+    std::optional<DecodingJob> job;
+    BrainTime start_time;
+    std::jthread thread;
+  };
+
+  void run_decoder(const std::stop_token& stop_token, std::size_t decoder_index);
 
   ObservationDecoder observation_decoder_;
   CompletionHandler handle_completion_;
-  std::mutex mutex_;
-  std::condition_variable_any wakeup_;
-  std::deque<std::pair<std::size_t, DecodingJob>> jobs_;
-  std::vector<std::jthread> threads_;
+  std::deque<Decoder> decoders_;
 };
 
 }  // namespace fleetbrain

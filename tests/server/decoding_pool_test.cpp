@@ -19,14 +19,16 @@ TEST(DecodingLimitsTest, WorkersShareAFractionOfTheMemoryLimit) {
 TEST(DecodingPoolTest, DecodersRunConcurrently) {
   std::array<std::promise<Result<SharedTensors>>, 2> results;
   std::promise<void> second_completion;
-  DecodingPool pool({2, 1 << 20}, /*worker_count=*/1, [&](DecodingResult result) {
-    if (result.job_index == 0) {
-      second_completion.get_future().wait();
-    } else {
-      second_completion.set_value();
-    }
-    results.at(result.job_index).set_value(std::move(result.tensors));
-  });
+  DecodingPool pool(
+      {2, 1 << 20}, /*worker_count=*/1,
+      [&](std::size_t decoder_index, Result<SharedTensors> tensors, Duration /*wakeup_delay*/) {
+        if (decoder_index == 0) {
+          second_completion.get_future().wait();
+        } else {
+          second_completion.set_value();
+        }
+        results.at(decoder_index).set_value(std::move(tensors));
+      });
   const Tensor raw{"raw", ElementType::kUint8, {1}, "x"};
   pool.start_job(0, {.tensors = {raw}});
   pool.start_job(1, {.tensors = {{"corrupt", ElementType::kJpeg, {8, 8}, "no image"}}});

@@ -20,7 +20,7 @@ constexpr Duration kFastRequestLifetime = 10s;
 void DecodingStage::set_limits(const DecodingLimits& limits) {
   limits_ = limits;
   meter_ = DecodingMeter(limits);
-  jobs_.resize(limits.get_max_job_count());
+  jobs_.resize(limits.decoder_count);
   predicted_batches_.resize(state_.workers.get_worker_count());
   state_.max_batch_bytes = limits.max_batch_bytes;
 }
@@ -101,8 +101,8 @@ void DecodingStage::start_jobs(BrainTime now) {
   const std::size_t max_bytes = limits_.max_batch_bytes * state_.workers.get_worker_count();
   for (auto next = waiting_requests_.begin(); next != waiting_requests_.end();) {
     const auto request = next++;
-    const auto slot = std::ranges::find_if(jobs_, std::logical_not());
-    if (slot == jobs_.end() ||
+    const auto decoder = std::ranges::find_if(jobs_, std::logical_not());
+    if (decoder == jobs_.end() ||
         job_bytes_ + state_.queue.get_decoded_bytes() + request->decoded_bytes > max_bytes) {
       return;
     }
@@ -113,15 +113,15 @@ void DecodingStage::start_jobs(BrainTime now) {
       return job && job->request.context.robot_key == key;
     };
     if (std::ranges::any_of(jobs_, has_same_robot) ||
-        (is_outlier_job && 2 * count_outlier_jobs() >= limits_.decoder_count)) {
+        (is_outlier_job && 2 * count_outlier_jobs() >= jobs_.size())) {
       continue;
     }
     if (is_expired(now, *request)) {
       replies_.refuse_expired_request(now, request->context);
     } else {
       job_bytes_ += request->decoded_bytes;
-      Job& job = slot->emplace(Job{std::move(*request), now, is_outlier_job});
-      environment_.start_decoding(slot - jobs_.begin(),
+      Job& job = decoder->emplace(Job{std::move(*request), now, is_outlier_job});
+      environment_.start_decoding(decoder - jobs_.begin(),
                                   {key, std::exchange(job.request.input.tensors, {})});
     }
     waiting_requests_.erase(request);
@@ -129,19 +129,13 @@ void DecodingStage::start_jobs(BrainTime now) {
   }
 }
 
-void DecodingStage::handle_completion(BrainTime now, std::size_t job_index,
-                                      Result<SharedTensors> tensors, Duration duration) {
-  Job job = std::exchange(jobs_.at(job_index), std::nullopt).value();
+void DecodingStage::handle_completion(BrainTime now, std::size_t decoder_index,
+                                      Result<SharedTensors> tensors, Duration wakeup_delay) {
+  Job job = std::exchange(jobs_.at(decoder_index), std::nullopt).value();
   RequestContext& context = job.request.context;
   job_bytes_ -= job.request.decoded_bytes;
-  const Duration elapsed_time = std::max(now - job.start_time, 0ns);  // Without a pause.
-  duration = std::min(duration, elapsed_time);
-  // Without a free core, jobs wait outside their decoder, and the number of jobs is the limit. A
-  // much longer wait was for an outlier or a stall.
-  record_request(now,
-                 std::clamp(elapsed_time / DecodingLimits::kJobsPerDecoder, duration,
-                            kOutlierFactor * duration),
-                 job.request.decoded_bytes);
+  const Duration duration = std::max(now - job.start_time - wakeup_delay, 0ns);
+  record_request(now, duration, job.request.decoded_bytes);
   state_.detect_overdue_batches(now);
   if (RobotEntry* robot = state_.robots.find_robot(context.robot_key)) {
     robot->decoding_time = duration;

@@ -24,8 +24,8 @@ class DecodingStage {
   void submit_request(BrainTime now, QueuedRequest& request, RobotEntry& robot);
   // Discards the robot's requests, which a newer one has overtaken.
   void cancel_requests(RobotKey robot_key);
-  void handle_completion(BrainTime now, std::size_t job_index, Result<SharedTensors> tensors,
-                         Duration duration);
+  void handle_completion(BrainTime now, std::size_t decoder_index, Result<SharedTensors> tensors,
+                         Duration wakeup_delay);
   // Call it after requests have left the RequestQueue, or a batch has started or ended.
   void handle_queue_change(BrainTime now);
   void refuse_expired_requests(BrainTime now);
@@ -61,7 +61,7 @@ class DecodingStage {
   DecodingMeter meter_;
   std::list<QueuedRequest> waiting_requests_;  // In order of arrival.
   boost::unordered_flat_map<RobotKey, std::list<QueuedRequest>::iterator> waiting_positions_;
-  std::vector<std::optional<Job>> jobs_;  // By job_index.
+  std::vector<std::optional<Job>> jobs_;  // By decoder.
   std::size_t job_bytes_ = 0;
   // Of the newest request that was not slow.
   BrainTime fast_finish_time_ = BrainTime::min();

@@ -65,10 +65,8 @@ void BrainShard::start_process(Duration now, std::uint32_t start_count, const Br
                 derive_random_seed("brain"), static_cast<BrainEnvironment&>(*this));
   if (const VirtualSettings& settings = context_.scenario.virtual_time;
       settings.decoder_count > 0) {
-    const DecodingLimits limits{settings.decoder_count, settings.decoded_requests_per_worker};
-    core_->set_decoding_limits(limits);
-    decoding_jobs_.resize(limits.get_max_job_count());
-    decoder_free_times_.assign(limits.decoder_count, now);
+    core_->set_decoding_limits({settings.decoder_count, settings.decoded_requests_per_worker});
+    decoding_jobs_.resize(settings.decoder_count);
   }
   for (std::size_t worker = 0; worker < worker_results_.size(); ++worker) {
     core_->handle_worker_ready(clock_.to_brain_time(now), worker);
@@ -150,25 +148,21 @@ void BrainShard::start_batch(std::size_t worker_index, std::vector<PolicyInput> 
                       scale_duration(delay, batch_time_factor_) + batch.duration - delay);
 }
 
-void BrainShard::start_decoding(std::size_t job_index, DecodingJob&& job) {
-  const Duration duration =
-      scale_duration(context_.scenario.virtual_time.decoding_time,
-                     random_.draw_uniform(1 - kDecodingTimeSpread, 1 + kDecodingTimeSpread));
-  decoding_jobs_[job_index] = {std::move(job), duration};
-  Duration& free_time = *std::ranges::min_element(decoder_free_times_);
-  free_time = std::max(free_time, now_) + duration;
-  queue_.push_event(free_time, {BrainEvent::Kind::kDecodingCompletion, start_count_, job_index});
+void BrainShard::start_decoding(std::size_t decoder_index, DecodingJob&& job) {
+  decoding_jobs_[decoder_index] = std::move(job);
+  const double factor = random_.draw_uniform(1 - kDecodingTimeSpread, 1 + kDecodingTimeSpread);
+  queue_.push_event(now_ + scale_duration(context_.scenario.virtual_time.decoding_time, factor),
+                    {BrainEvent::Kind::kDecodingCompletion, start_count_, decoder_index});
 }
 
 // An input that the policy would refuse stands for a corrupt image.
-void BrainShard::finish_decoding(std::size_t job_index) {
-  auto [job, duration] = std::move(decoding_jobs_[job_index]);
-  const bool is_corrupt = find_input_effect(job.tensors) == InputEffect::kRefuse;
+void BrainShard::finish_decoding(std::size_t decoder_index) {
+  std::vector<Tensor> tensors = std::move(decoding_jobs_[decoder_index].tensors);
+  const bool is_corrupt = find_input_effect(tensors) == InputEffect::kRefuse;
   core_->handle_decoding_completion(
-      clock_.to_brain_time(now_), job_index,
+      clock_.to_brain_time(now_), decoder_index,
       is_corrupt ? Result<SharedTensors>(Error{"simulated corrupt image"})
-                 : SharedTensors(std::make_shared<std::vector<Tensor>>(std::move(job.tensors))),
-      duration);
+                 : SharedTensors(std::make_shared<std::vector<Tensor>>(std::move(tensors))));
 }
 
 void BrainShard::finish_batch(std::size_t worker_index) {

@@ -47,10 +47,10 @@ class BrainShard final : private BrainEnvironment {
       std::span<const Tensor> /*tensors*/) const override {
     return std::size_t{1};
   }
-  void start_decoding(std::size_t job_index, DecodingJob&& job) override;
+  void start_decoding(std::size_t decoder_index, DecodingJob&& job) override;
   void submit_ledger_request(std::uint64_t request_id, proto::LedgerRequest request) override;
 
-  void finish_decoding(std::size_t job_index);
+  void finish_decoding(std::size_t decoder_index);
   void finish_batch(std::size_t worker_index);
   // Does nothing unless the worker's newest batch has failed.
   void set_failure_end(std::size_t worker_index, Duration batch_end_time);
@@ -77,8 +77,7 @@ class BrainShard final : private BrainEnvironment {
   std::unique_ptr<BulkThread> bulk_thread_;  // From the first bulk packet of the process.
   std::vector<Result<std::vector<Trajectory>>> worker_results_;
   std::vector<SimulatedBatch> worker_batches_;
-  std::vector<std::pair<DecodingJob, Duration>> decoding_jobs_;  // By job_index.
-  std::vector<Duration> decoder_free_times_;
+  std::vector<DecodingJob> decoding_jobs_;  // By decoder.
   std::vector<Duration> effect_delays_;  // Of those batches. No batch time factor applies to them.
   // Per worker, of the one completion event that counts; Duration::max() while it is idle.
   std::vector<Duration> completion_times_;

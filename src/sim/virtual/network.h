@@ -34,7 +34,7 @@ struct BrainEvent {
   };
   Kind kind = Kind::kDatagram;
   std::uint32_t start_count = 0;  // Of the process that is addressed; unused by kDatagram.
-  std::uint64_t subject = 0;      // The sending robot, worker or job, or the request id.
+  std::uint64_t subject = 0;      // The sending robot, worker or decoder, or the request id.
   std::string packet;
   std::unique_ptr<proto::LedgerResponse> response;
 };

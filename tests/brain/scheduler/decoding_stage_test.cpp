@@ -18,12 +18,10 @@ class DecodingStageTest : public testing::Test, public BrainHarness {
   struct RunningJob {
     DecodingJob job;
     BrainTime end_time;
-    Duration duration;
   };
 
   void start_decoders(std::size_t decoder_count, std::size_t max_batch_bytes = 1 << 30) {
     core->set_decoding_limits({decoder_count, max_batch_bytes});
-    free_times.resize(decoder_count);
   }
 
   void start_camera_robots(int count, std::uint32_t tensor_size = 1) {
@@ -45,16 +43,14 @@ class DecodingStageTest : public testing::Test, public BrainHarness {
     return tensors.empty() ? 0 : tensors[0].data.size() * kRatio;
   }
 
-  void start_decoding(std::size_t job_index, DecodingJob&& job) override {
+  void start_decoding(std::size_t decoder_index, DecodingJob&& job) override {
     for (const auto& [index, running] : jobs) {
-      EXPECT_NE(index, job_index);
+      EXPECT_NE(index, decoder_index);
       EXPECT_NE(running.job.robot_key, job.robot_key);
     }
     ++job_count;
     const Duration duration = time_per_byte * std::ssize(job.tensors[0].data);
-    BrainTime& free_time = *std::ranges::min_element(free_times);
-    free_time = std::max(free_time, now) + duration;
-    jobs[job_index] = {std::move(job), free_time, duration};
+    jobs[decoder_index] = {std::move(job), now + duration};
   }
 
   void predict_batch(std::size_t /*worker_index*/,
@@ -93,15 +89,13 @@ class DecodingStageTest : public testing::Test, public BrainHarness {
     core->handle_decoding_completion(now, node.key(),
                                      corrupt_robot_ids.contains(get_robot_id(job.robot_key))
                                          ? Result<SharedTensors>(Error{"corrupt image"})
-                                         : tensors,
-                                     node.mapped().duration);
+                                         : tensors);
     return true;
   }
 
   Duration time_per_byte = 5ms;
   std::set<RobotId> corrupt_robot_ids;
   std::map<std::size_t, RunningJob> jobs;
-  std::vector<BrainTime> free_times;  // By decoder.
   int job_count = 0;
   std::vector<SharedTensors> predicted_batch;
   std::ptrdiff_t predicted_count = 0;
@@ -173,13 +167,13 @@ TEST_F(DecodingStageTest, DecodedRequestDoesNotReplaceANewerOne) {
 TEST_F(DecodingStageTest, RequestThatCannotBeDecodedInTimeIsRefused) {
   start_decoders(1);
   time_per_byte = 10s;
-  for (int index = 0; index < 3; ++index) {
+  for (int index = 0; index < 2; ++index) {
     Robot& robot = add_camera_robot();
     send_message(robot, make_request(robot));
   }
   run_with_decoders(1s);
-  EXPECT_EQ(job_count, 2);
-  EXPECT_EQ(robots[2].replies.at(0).go_local().reason(), GoLocal::REASON_DEADLINE);
+  EXPECT_EQ(job_count, 1);
+  EXPECT_EQ(robots[1].replies.at(0).go_local().reason(), GoLocal::REASON_DEADLINE);
 }
 
 // The decoders allow 100 requests a second, and the policy 333.
