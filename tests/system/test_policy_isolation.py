@@ -88,7 +88,9 @@ def test_policy_reaches_no_secret(cluster: LocalCluster, launcher_name: str,
     report = read_report(cluster, launcher_name, *options)
     assert not any(report["reads"]) and not report["writes_key"] and report["writes_output"]
     probe = [*LAUNCHERS[launcher_name], "unshare", "--map-root-user", "--mount", "true"]
-    has_namespaces = subprocess.run(probe).returncode == 0
+    # Under ThreadSanitizer a forked child has a second thread, so the brain uses Landlock.
+    has_namespaces = (subprocess.run(probe).returncode == 0 and
+                      b"__tsan_init" not in (BINARY_DIRECTORY / "fleetbrain").read_bytes())
     assert (cluster.directory / "policy.log").exists() == (has_namespaces and not options)
 
 

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <cstdlib>
+
 #include "fixtures/temporary_directory.h"
 #include "policy/python/worker_process.h"
 
@@ -78,6 +80,14 @@ class IsolatedFileSystemTest : public testing::Test {
 class MaskedFileSystemTest : public IsolatedFileSystemTest {
  protected:
   MaskedFileSystemTest() { freezes_ancestors = false; }
+
+  static bool can_use_namespaces() {
+#ifdef __SANITIZE_THREAD__
+    return false;  // A forked child has a second thread.
+#else
+    return std::system("unshare --map-root-user --mount true") == 0;
+#endif
+  }
 };
 
 TEST_F(MaskedFileSystemTest, WorkerWritesNoSecret) {
@@ -86,11 +96,18 @@ TEST_F(MaskedFileSystemTest, WorkerWritesNoSecret) {
 }
 
 TEST_F(MaskedFileSystemTest, ReplacedSecretsStopTheWorker) {
+  // With Landlock they are never visible.
+  const auto expect_hidden_files = [this] {
+    if (can_use_namespaces()) {
+      expect_restart_to_hide_files();
+    }
+    EXPECT_EQ(count_files(), kExpectedCounts);
+  };
   write_file("external/key", "hidden");
-  expect_restart_to_hide_files();
+  expect_hidden_files();
   fs::remove_all(root / "site/secrets.old");
   write_file("site/secrets.old/cluster.key", "hidden");
-  expect_restart_to_hide_files();
+  expect_hidden_files();
 }
 
 TEST_F(IsolatedFileSystemTest, WorkerWritesOnlyToSharedDirectories) {
