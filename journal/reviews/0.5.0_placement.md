@@ -15,9 +15,9 @@ expectations of the new `scaling_advisor_test` together with the rule that they 
 | A second brain with a running brain's `--id` | It gets no arms, and takes over the id after the first is killed |
 | The status is read each second while arms' leases outlive their killed brains | No brain fails |
 
-The host was saturated, so the run says nothing about fallback, and no checker read its history.
+At the lowest priority on a saturated host the arms had 27% of fallback. A second run at normal priority had none. No checker read either history.
 
-**Findings,** none of them a wrong answer:
+**Findings,** none of them a wrong answer, and both now stated in `docs/zones.md`:
 
 1. A brain whose `--id` is in use logs only `started`, and idles.
 2. From the code, not run: a joined brain stores no key generations. If it restarts with a fixed `--id`, it serves a revoked robot that still holds a grant for that id, until a leader answers.
