@@ -25,5 +25,9 @@ esac
 mkdir -p "build/$preset"
 exec 9<"build/$preset"
 flock 9
-cmake --preset "$preset" --log-level=WARNING >/dev/null
+# A CTest that starts while CMake configures its directory fails. Ninja configures again when any
+# other input has changed.
+if [[ ! build/$preset/build.ninja -nt CMakePresets.json ]]; then
+  cmake --preset "$preset" --log-level=WARNING >/dev/null
+fi
 cmake --build "build/$preset" --parallel "$(scripts/job_count.sh)" --target "$@"

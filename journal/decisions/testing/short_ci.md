@@ -47,6 +47,8 @@ What went wrong:
   busy sessions, and a wall-clock job in the same session would have shared that. Each wall-clock job now has its own session. A run still needs an otherwise idle host to be quick.
 - **A network namespace was not enough.** The policy's isolation looks for other brains in `/proc`, so a brain of another job stopped the worker
   of two unit tests. Each job now has a PID namespace too, and those tests run alone.
+- **CTest failed twice with "Maximum recursion depth".** While CMake 3.25 configures, each test program's CTest file includes itself, and every
+  `scripts/build.sh` of another job configured again. It now configures only a new directory. The first time, the wrong guess was a second `gtest_discover_tests`.
 - **A wide batch job blocked the queue** while it waited for ten free threads. A batch job now starts when one is free.
 
 ## What runs only in the full run
