@@ -21,13 +21,13 @@ own table. 13 of the fuzzer's seeds 1-10,000 broke P8 on release 0.4.0. Three fa
 
 Three rules changed. A pause excuses only its own duration, not the whole batch. An interrupted trial is repeated. An uncleared quarantine's record is never erased.
 
-**The code did not shrink.** The isolation has 591 lines against 587, and the pool with its batches 594 against 480, partly for other features. Each rule
+**The code did not shrink.** The isolation has 623 lines against 587, and the pool with its batches 594 against 480, partly for other features. Each rule
 that was looked at for deletion has a test that a past fault left.
 
 ## P8
 
-**The target of under 1 in 10,000 seeds is not met.** 3 of the seeds 1-5,000 break P8, against 9 on release 0.4.0. Other changes landed in between,
-and a seed's history changes with the code, so that is no measured gain of this one.
+**The target of under 1 in 10,000 seeds is not met, and the rate did not fall.** 14 of the seeds 1-10,000 break P8, against 13 on release 0.4.0.
+An earlier run had 3 of the seeds 1-5,000 against 9, which was chance: a seed's history changes with the code.
 
 A private variant of the fuzzer gave every seed one raising, slow, crashing or hanging input for 12 s. On its seeds 1-3,000:
 
