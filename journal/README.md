@@ -15,7 +15,9 @@ What was tried, with its numbers, including failures and wrong guesses. [`docs/`
 - [When the brain reads its socket](decisions/brain/brain_wakeups.md)
 - [Scheduling by demand, and aligning requests to batches](decisions/brain/demand_scheduling.md)
 - [Isolating a robot whose input makes the policy fail](decisions/brain/fault_isolation.md)
+- [Full batches at a distance, and fresher plans](decisions/brain/fresh_plans.md)
 - [Held idle arms](decisions/brain/idle_hold.md)
+- [Explicit states for inputs, batches and workers](decisions/brain/input_states.md)
 - [How many late chunks violate P5](decisions/brain/late_chunk_limit.md)
 - [Lost chunks, and the regressions of the late start](decisions/brain/lost_chunks.md)
 - [Overload by small packets](decisions/brain/packet_overload.md)
@@ -76,6 +78,7 @@ What was tried, with its numbers, including failures and wrong guesses. [`docs/`
 
 ## Policy
 
+- [Decoding on arrival, and batches in shared memory](decisions/policy/decode_on_arrival.md)
 - [Joining a model's actions to the committed motion](decisions/policy/openpi_join.md)
 - [Policy adapters: Python workers and openpi](decisions/policy/policy_adapters.md)
 - [Hiding secrets from a policy's process](decisions/policy/policy_isolation.md)
