@@ -17,7 +17,7 @@ A leader splits its site's mean demand over the zones, and moves robots until ea
 | Fill by round trip to one level, then all zones equally | Chosen. A brain times its own load reports, so the measurement needs no further message |
 
 The level was 0.85, then 0.87 to match the autoscaler. In a quarter of `edge_cloud_jpeg`, the home zone then sat at 0.93-0.99 while
-a region that was already paid for had 0.2. The level is now 0.8, and the autoscaler has its own.
+a region that was already paid for had 0.2. The level is now 0.8, and the autoscaler has its own, 0.84.
 
 **Shares.** A site may use what other sites leave of a common zone, or its share if that is more. It does not load that zone above 1
 until its home zone would shed. Beyond that point P4 comes first: no robot is shed while a brain that it may use has capacity at
@@ -45,6 +45,9 @@ the moves into it.
 | The same, judged at the brain's next report | Chosen. 9.50 Hz. A dead brain sends none |
 
 The first two `daily_ramp` figures are with 256-byte observations, and each step also changed the [forecast](autoscaling.md).
+
+At 30% loss few robots fail over, and the rest fall back now and then. A leader therefore counts each zone's late load reports. More than one for
+each brain within 3 s is a lasting loss, unless the home zone's are late too, and the robots leave. [The measurements](../../measurements/zones.md) have its gain.
 
 ## Joining
 
