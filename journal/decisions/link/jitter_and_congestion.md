@@ -70,6 +70,8 @@ Seeds 11-13, full size, virtual time.
 | `noisy_link` | 20 | 5-14 | 677-806 | 741-834 |
 | `two_racks` | 20 | 12-31 | 706-996 | 711-818 |
 
+On seed 11, `busy_fleet` has 38 ppm (working arms 4), 20 kB, a plan age of 265 ms, a failover p99 of 545 ms and a cold start of 1,136 ms.
+
 The last arms of `two_racks` are idle ones that lose both brains while still in their slow start, and so probe every 250-400 ms. Probes every 100 ms after
 8 s without a peak of delay cut the longest recovery from 1,141-1,443 to 1,006-1,142 ms, but not the failover's p99 (754-849), and
 `contended_two_streams` missed its rate on one seed. They were not kept. A held arm also needs up to its period of 400 ms to notice any failure.

@@ -20,7 +20,7 @@ A path that becomes active inherits jitter and loss, which mostly arise on the s
 | Probes padded to a request's size | Adds airtime exactly when a cell is full, and shows neither a policer nor a lost chunk. Not built |
 | Move only if the standby's probes are faster than the owner's | A small MTU delays nothing. Not built |
 | **The move is the experiment,** with a backoff and a penalty | Chosen. Eight contended or saturated scenarios had at most 0.02 more owner changes for each arm on seed 1 |
-| A backoff of up to 8 s, and no rejection of a standby after three moves | Tried first. When one of three paths worked at a time, an arm alternated between the other two for 14 s. One rejection now always remains, and without a queue the wait is at most 2 s |
+| A backoff of up to 8 s, and no rejection of a standby after three moves | Tried first. When one of three paths worked at a time, an arm alternated between the other two for 14 s. One rejection now always remains, only for the brain that the robot has just left, and without a queue the wait is at most 2 s. The longest stop in that test is now 3.5 s |
 | Decide only at each failure | Tried first. Link control slows the requests on a failed path, so a full standby took over 2 s. A timer now repeats the offer |
 
 The brain's probe reply names its newest sent chunk. Without that, a chunk that is lost on every resend looks like a pending request.

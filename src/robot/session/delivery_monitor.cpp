@@ -138,6 +138,7 @@ bool DeliveryMonitor::accepts_standby(RobotTime now, bool has_capacity,
 bool DeliveryMonitor::handle_owner_change(RobotTime now) {
   const bool has_path_failed = has_failed(now);
   previous_fault_ = has_path_failed ? get_record().get_fault() : proto::PATH_FAULT_NONE;
+  previous_brain_ = get_link().get_path().get_brain();
   get_record().record_departure(now, has_path_failed);
   get_link().select_path(context_.leases.get_active_grant()->endpoint, has_path_failed);
   wait_start_time_ = RobotTime::max();
@@ -155,7 +156,9 @@ void DeliveryMonitor::handle_timeout(RobotTime now) {
     offer_move(now);
   }
   const Epoch epoch = context_.leases.get_standby_epoch();
-  if (remaining_rejection_count_ > 0 && epoch != rejected_epoch_ && has_standby_penalty(now)) {
+  // If all paths have a penalty, rejecting any but the previous one can lead back to that one.
+  if (remaining_rejection_count_ > 0 && epoch != rejected_epoch_ && has_standby_penalty(now) &&
+      (move_count_ <= 1 || context_.leases.get_standby_grant()->endpoint == previous_brain_)) {
     --remaining_rejection_count_;
     rejected_epoch_ = epoch;
     rejection_end_time_ = now + kMaxFailoverTime;

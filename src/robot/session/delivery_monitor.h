@@ -63,6 +63,7 @@ class DeliveryMonitor {
   RobotTime offer_time_ = RobotTime::max();
   int move_count_ = 0;  // From failed paths, since a path last worked.
   RobotTime move_time_ = RobotTime::min();
+  Endpoint previous_brain_;
   proto::PathFault previous_fault_ = proto::PATH_FAULT_NONE;  // Applies until a reply arrives.
   int remaining_rejection_count_ = 0;
   Epoch rejected_epoch_;  // Of the standby.

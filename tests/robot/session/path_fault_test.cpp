@@ -141,15 +141,19 @@ TEST_F(PathFaultTest, AFaultOfAllPathsBacksOffAndIsNotReportedAsCongestion) {
 TEST_F(PathFaultTest, ARobotWhosePathsHaveAllFailedFindsTheOneThatRecovers) {
   brain_count = 3;
   BrainId previous_owner_id;
+  bool names_third_brain = false;
   cluster.modify_sync_reply = [&, choose_next_brain = cluster.modify_sync_reply](
                                   const proto::SyncRequest& request, proto::SyncReply& reply) {
-    // The least loaded brain is the one that the robot has just left.
+    // The ledger first names the brain that the robot has just left, or else the third one.
     if (const BrainId owner_id = cluster.get_status().owner_id; owner_id != previous_owner_id) {
-      standby_index = std::exchange(previous_owner_id, owner_id).value + brain_count - 1;
+      const std::uint32_t left_index = std::exchange(previous_owner_id, owner_id).value;
+      standby_index =
+          (names_third_brain ? 3 - left_index - owner_id.value : left_index) + brain_count - 1;
     }
     choose_next_brain(request, reply);
   };
-  for (std::uint32_t index = 0; index < brain_count; ++index) {
+  for (std::uint32_t index = 0; index < 4; ++index) {
+    names_third_brain = index >= 2;
     for (ScriptedBrain& brain : cluster.brains) {
       brain.loses_request = match_all_requests;
     }
