@@ -5,12 +5,13 @@
 | Scenario | Seed | Working arms, ppm | Worst site, ppm | Hz | Workers | Failover p99, ms | Worst site's picks in 10 s | Limits met |
 |---|---|---|---|---|---|---|---|---|
 | `edge_cloud_jpeg` | 1 | **44** (25) | 60 (100) | 8.90 (8.8) | 438 (450) | 601 (650) | 86% (80) | 7 of 8 |
+| `edge_cloud_jpeg` | 2 | **35** (25) | 42 (100) | 8.89 (8.8) | **465** (450) | 606 (650) | 92% (80) | 6 of 8 |
 | `daily_ramp` | 2 | 12 (25) | | 9.59 (8.7) | 52.9 (56) | | | 5 of 5 |
 | `daily_ramp` | 3 | 8.7 (25) | | 9.62 (8.7) | 53.4 (56) | | | 5 of 5 |
 
 Both scenarios were tuned on seed 1, so the first row is not a new seed. The limits are in parentheses.
 
-**The miss.** The faults of `edge_cloud_jpeg` cost 16.5 s of avoidable fallback in all. The region that drops packets above 1,000 bytes
+**The misses.** The further workers of seed 2 were not traced. On seed 1, the faults of `edge_cloud_jpeg` cost 16.5 s of avoidable fallback in all. The region that drops packets above 1,000 bytes
 costs 8.8 s, the one with 30% loss 3.8 s, and the two WAN outages 3.1 s. Small packets pass the first of these, so its load reports
 show nothing, and each working arm must find the fault itself.
 
