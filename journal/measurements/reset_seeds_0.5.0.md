@@ -16,3 +16,5 @@ expected the event of a task that a restore had erased. The fourth was a [requeu
 
 Nearly all other failures are of P4 and P8. Two of the second batch had a position jump of 1.13 and 1.41 times the limit (951017159 and 951034865).
 Their scenarios passed on later code, and their cause was not traced.
+
+Seed 951009387 never recovered on the code of its batch. It passes at a3bec361, and nobody has traced why.
