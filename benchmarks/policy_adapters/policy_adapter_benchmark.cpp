@@ -26,7 +26,7 @@ void measure_policy(const char* name, Policy& policy, std::size_t batch_size,
     input.tensors = {
         {"camera", ElementType::kUint8, {1, 1, image_bytes}, std::string(image_bytes, 0)}};
   }
-  std::vector<Trajectory> chunks(batch_size);
+  std::vector<PolicyChunk> chunks(batch_size);
   std::vector<Duration> durations;
   for (std::size_t call = 0; call < kCallCount; ++call) {
     for (std::size_t index = 0; index < batch_size; ++index) {

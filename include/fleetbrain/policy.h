@@ -8,6 +8,8 @@
 
 #include "fleetbrain/identifiers.h"
 #include "fleetbrain/motion.h"
+#include "fleetbrain/pick_state.h"
+#include "fleetbrain/policy_outputs.h"
 #include "fleetbrain/result.h"
 #include "fleetbrain/tensor.h"
 #include "fleetbrain/time.h"
@@ -18,6 +20,9 @@ struct PolicyTask {
   std::string id;
   std::string payload;      // The warehouse system's JSON value.
   bool has_permit = false;  // Without it the robot refuses a new grasp.
+  // An SDK before 0.5.0 has attempt 0, and a pick_state of kAssigned or kPermitted.
+  std::uint64_t attempt = 0;
+  PickState pick_state = PickState::kAssigned;
 };
 
 // The tensors of one observation, with its images as arrays.
@@ -43,9 +48,32 @@ struct PolicyInput {
   Trajectory previous_plan;
   // Replaces `tensors` if the observation has images or is large.
   SharedTensors decoded_tensors;
+  PlanSequence sequence;
+  RobotTime observation_time;
+  std::uint64_t scene_version = 0;  // Changes whenever the robot voids its chunks.
+  // PolicyChunk::state of the chunk that the new one continues, if that was for the same attempt.
+  std::string state;
+  // The input is a copy of an earlier one that measures or tests the policy. No robot gets a chunk.
+  bool is_calibration = false;
 
   [[nodiscard]] const std::vector<Tensor>& get_tensors() const {
     return decoded_tensors ? *decoded_tensors : tensors;
+  }
+};
+
+// A policy's answer to one input: the motion, and what travels with it.
+struct PolicyChunk : Trajectory {
+  std::vector<OutputSeries> outputs{};  // At most kMaxOutputCount, with distinct names.
+  std::string state{};                  // Opaque; at most kMaxPolicyStateBytes.
+
+  // Keeps the memory.
+  void clear() {
+    joint_count = 0;
+    step = {};
+    positions.clear();
+    velocities.clear();
+    outputs.clear();
+    state.clear();
   }
 };
 
@@ -71,7 +99,7 @@ class Policy {
   // start, and it should span `horizon - delay`. An empty chunk refuses that one input; an Error
   // fails the worker. Without inputs, it runs the model once on an example of its own.
   virtual Result<> compute_chunks(std::span<const PolicyInput> inputs,
-                                  std::span<Trajectory> chunks) = 0;
+                                  std::span<PolicyChunk> chunks) = 0;
 
   // Names the decoded_tensors that the next compute_chunks will probably get, so that their
   // transfer can overlap the running batch. After a call with `is_final`, further calls concern the

@@ -9,6 +9,8 @@
 #include "fleetbrain/identifiers.h"
 #include "fleetbrain/motion.h"
 #include "fleetbrain/outcome_details.h"
+#include "fleetbrain/pick_state.h"
+#include "fleetbrain/policy_outputs.h"
 #include "fleetbrain/result.h"
 #include "fleetbrain/time.h"
 
@@ -84,19 +86,6 @@ struct RobotTask {
   std::string payload;  // The warehouse system's JSON value.
 };
 
-enum class PickState : std::uint8_t {
-  kIdle,
-  kAssigned,         // Call request_permit late in the approach.
-  kPermitRequested,  // Until the permit arrives, the ledger can withdraw the task.
-  kPermitted,        // If the permit expires unused, the runtime returns it and becomes kIdle.
-  kGrasping,         // The gripper has started to close. Only report_outcome ends the attempt.
-  // The permit has expired, or an item has been moved and released: no new grasp is possible.
-  // Report kFailed if no item was taken; otherwise report kPicked after placing it.
-  kPermitSpent,
-  // The runtime has restarted, and the robot may hold the item of `task`. Call settle_attempt.
-  kInterrupted,
-};
-
 enum class PickOutcome : std::uint8_t {
   kPicked,
   kFailed,   // Nothing was moved.
@@ -137,6 +126,18 @@ struct TickOutput {
   // The running chunk's positions at this tick, after the permit gate and before the joint limits.
   // Empty for kFallback. Valid for as long as `command`.
   std::span<const double> planned_positions;
+  // The running chunk's outputs that have a value at this tick. Empty for kFallback, and if an
+  // attempt has begun or ended since the chunk's request.
+  std::span<const OutputValue> outputs{};
+
+  [[nodiscard]] std::optional<double> find_output(std::string_view name) const noexcept {
+    for (const OutputValue& output : outputs) {
+      if (output.name == name) {
+        return output.value;
+      }
+    }
+    return std::nullopt;
+  }
 };
 
 enum class SessionState : std::uint8_t {

@@ -167,7 +167,7 @@ void BrainCore::handle_worker_failure(BrainTime now, std::size_t worker_index) {
 }
 
 void BrainCore::handle_batch_completion(BrainTime now, std::size_t worker_index,
-                                        const Result<std::vector<Trajectory>>& chunks,
+                                        const Result<std::vector<PolicyChunk>>& chunks,
                                         Duration delivery_delay,
                                         std::span<const InputFault> faults) {
   implementation_->detect_pause(now);

@@ -39,7 +39,7 @@ class BrainCore {
   // After an Error the worker is not ready until the next handle_worker_ready. `delivery_delay`
   // is the time since the policy returned, which does not count as batch time.
   void handle_batch_completion(BrainTime now, std::size_t worker_index,
-                               const Result<std::vector<Trajectory>>& chunks,
+                               const Result<std::vector<PolicyChunk>>& chunks,
                                Duration delivery_delay = {},
                                std::span<const InputFault> faults = {});
   // Answers BrainEnvironment::start_decoding. An Error refuses that one request. The

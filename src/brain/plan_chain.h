@@ -59,6 +59,8 @@ class PlanChain {
   // start, it gets a new start and no parent, so that it runs only where it agrees with the robot's
   // motion.
   bool restamp_chunk(BrainTime now, Joints joints, RobotTime probe_time);
+  // Of the chunk that the computation after adopt_plan continues.
+  [[nodiscard]] PlanSequence get_parent_sequence() const { return links_.back().sequence; }
   // Of the newest chunk that stamp_chunk has returned, valid or not.
   [[nodiscard]] PlanSequence get_sent_sequence() const { return sent_sequence_; }
   void prefetch_buffers() const {

@@ -18,6 +18,13 @@ constexpr RobotKey make_robot_key(SiteId site_id, RobotId robot_id) {
 constexpr SiteId get_site_id(RobotKey key) { return SiteId{static_cast<std::uint32_t>(key >> 32)}; }
 constexpr RobotId get_robot_id(RobotKey key) { return RobotId{static_cast<std::uint32_t>(key)}; }
 
+// Where the policy state of the robot's newest accepted chunk is.
+enum class StateSource : std::uint8_t {
+  kUnstated,  // The chunk had none, or the robot's SDK keeps none.
+  kRequest,
+  kOwner,
+};
+
 // Where and by when a request must be answered. Every delay counts from observation_time.
 struct RequestContext {
   RobotKey robot_key = 0;
@@ -43,6 +50,8 @@ struct RequestContext {
   BrainTime arrival_time;               // In the queue.
   Duration decoding_time{};             // From the last packet to arrival_time.
   std::uint32_t extra_reply_count = 0;  // Copies of the chunk, for a lossy link.
+  StateSource state_source = StateSource::kUnstated;
+  std::uint64_t attempt = 0;  // Of the task.
 
   // The start delay of a chunk that is probably sent by `likely_time`, and almost certainly by
   // `safe_time`. Time beyond the coverage is fallback, so there only the likely case counts.

@@ -6,6 +6,7 @@
 #include <optional>
 #include <utility>
 
+#include "brain/attachment_chain.h"
 #include "brain/plan_chain.h"
 
 namespace fleetbrain {
@@ -141,6 +142,7 @@ struct RobotEntry {
   Duration decoding_time{};  // Of its newest job; see DecodingStage.
   ClockMapping clock;
   PlanChain plan;
+  AttachmentChain attachments;
   RobotService service;
 };
 

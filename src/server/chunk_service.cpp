@@ -46,15 +46,10 @@ void log_refusal(RobotKey robot_key, const std::string& message) {
 
 // Reuses the memory of `chunks`, which can have more elements than `inputs` afterwards.
 std::span<const InputFault> compute_chunks(Policy& policy, const std::vector<PolicyInput>& inputs,
-                                           Result<std::vector<Trajectory>>& chunks) {
+                                           Result<std::vector<PolicyChunk>>& chunks) {
   chunks->resize(std::max(chunks->size(), inputs.size()));
   const std::span outputs(chunks->data(), inputs.size());
-  for (Trajectory& output : outputs) {
-    output.joint_count = 0;
-    output.step = {};
-    output.positions.clear();
-    output.velocities.clear();
-  }
+  std::ranges::for_each(outputs, &PolicyChunk::clear);
   if (const Result<> result = policy.compute_chunks(inputs, outputs); !result) {
     chunks = result.error();
     return {};
@@ -332,7 +327,7 @@ Result<> ChunkService::compute_batches(std::size_t worker_index, Duration warm_u
   std::unique_lock lock(mutex_);
   core_.handle_worker_ready(read_brain_clock(), worker_index, warm_up_time);
   finish_events(read_brain_clock());
-  Result<std::vector<Trajectory>> chunks = std::vector<Trajectory>();
+  Result<std::vector<PolicyChunk>> chunks = std::vector<PolicyChunk>();
   while (true) {
     RETURN_IF_ERROR(wait_for_batch(worker_index, lock));
     if (is_stopping_) {

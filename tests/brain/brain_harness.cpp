@@ -244,9 +244,9 @@ void BrainHarness::start_batch(std::size_t worker_index, std::vector<PolicyInput
   worker.batch_end_time =
       now + batch_base +
       per_robot * ((std::ssize(inputs) + padding_size - 1) / padding_size * padding_size);
-  worker.chunks = std::vector(inputs.size(), make_trajectory(kPlannedPosition));
+  worker.chunks = std::vector<PolicyChunk>(inputs.size(), {make_trajectory(kPlannedPosition)});
   for (std::size_t index = 0; index < inputs.size() && short_chunk_duration > 0ns; ++index) {
-    (*worker.chunks)[index] = make_short_trajectory(inputs[index], short_chunk_duration);
+    (*worker.chunks)[index] = {make_short_trajectory(inputs[index], short_chunk_duration)};
   }
   for (std::size_t index = 0; index < inputs.size() && worker.chunks; ++index) {
     newest_input = inputs[index];
@@ -258,7 +258,7 @@ void BrainHarness::start_batch(std::size_t worker_index, std::vector<PolicyInput
     effect_count += effect ? 1 : 0;
     if (corrupt_worker_indices.contains(worker_index) ||
         (newest_input.task && robots.at(newest_input.robot_id.value).gets_invalid_chunks)) {
-      (*worker.chunks)[index] = make_trajectory(1e4F);
+      (*worker.chunks)[index] = {make_trajectory(1e4F)};
     }
     if (effect == InputEffect::kCrash || effect == InputEffect::kHang) {
       worker.chunks = Error{"signal 11"};
@@ -266,7 +266,7 @@ void BrainHarness::start_batch(std::size_t worker_index, std::vector<PolicyInput
     } else if (effect == InputEffect::kSlow) {
       worker.batch_end_time += slow_input_delay;
     } else if (effect == InputEffect::kNan) {
-      (*worker.chunks)[index] = make_trajectory(std::numeric_limits<float>::quiet_NaN());
+      (*worker.chunks)[index] = {make_trajectory(std::numeric_limits<float>::quiet_NaN())};
     } else if (effect) {
       (*worker.chunks)[index] = {};
       worker.faults.push_back({index, effect == InputEffect::kRaise, "no camera"});

@@ -98,7 +98,7 @@ class BrainHarness : public BrainEnvironment {
   };
 
   struct Worker {
-    Result<std::vector<Trajectory>> chunks = Error{};
+    Result<std::vector<PolicyChunk>> chunks = Error{};
     std::vector<InputFault> faults;
     BrainTime restart_time = BrainTime::max();
     BrainTime batch_end_time = BrainTime::max();

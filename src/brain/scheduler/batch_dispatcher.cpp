@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "protocol/attachments.h"
 #include "protocol/conversion.h"
 #include "protocol/quarantine.h"
 
@@ -16,15 +17,18 @@ constexpr Duration kMaxCalibrationInterval = 1s;
 // overrun only trims the chunk, so up to this much of the second one is left out.
 constexpr Duration kAcceptedTrimmedTime = 20ms;
 
-bool is_valid_chunk(const Trajectory& chunk) {
-  return !chunk.positions.empty() && has_finite_values(chunk.positions) &&
-         has_finite_values(chunk.velocities);
+Result<> validate_chunk(std::span<const PolicyChunk> chunks, std::size_t index) {
+  if (index >= chunks.size() || chunks[index].positions.empty() ||
+      !has_finite_values(chunks[index].positions) || !has_finite_values(chunks[index].velocities)) {
+    return Error{"the policy's chunk is empty or not finite"};
+  }
+  return validate_attachments(chunks[index].outputs, chunks[index].state);
 }
 
 }  // namespace
 
 void BatchDispatcher::reply_to_batch(BrainTime now, const WorkerBatch& batch,
-                                     const Result<std::vector<Trajectory>>& chunks,
+                                     const Result<std::vector<PolicyChunk>>& chunks,
                                      std::span<const InputFault> faults) {
   for (std::size_t index = 0; index < batch.request_contexts.size(); ++index) {
     const RequestContext& request_context = batch.request_contexts[index];
@@ -38,21 +42,22 @@ void BatchDispatcher::reply_to_batch(BrainTime now, const WorkerBatch& batch,
     } else {
       ++state_.counters.refused_input_count;
       const auto fault = std::ranges::find(faults, index, &InputFault::input_index);
-      replies_.send_go_local(now, request_context, proto::GoLocal::REASON_INPUT_REFUSED,
-                             fault != faults.end() ? shorten_cause(fault->message)
-                                                   : "the policy's chunk is empty or not finite");
+      replies_.send_go_local(
+          now, request_context, proto::GoLocal::REASON_INPUT_REFUSED,
+          shorten_cause(fault != faults.end() ? fault->message
+                                              : validate_chunk(*chunks, index).error().message));
     }
   }
 }
 
 void BatchDispatcher::handle_batch_completion(BrainTime now, std::size_t worker_index,
-                                              const Result<std::vector<Trajectory>>& chunks,
+                                              const Result<std::vector<PolicyChunk>>& chunks,
                                               Duration delivery_delay,
                                               std::span<const InputFault> faults) {
   state_.detect_overdue_batches(now - delivery_delay);
   has_valid_chunk_.assign(state_.workers.get_batch_size(worker_index), false);
   for (std::size_t index = 0; chunks && index < has_valid_chunk_.size(); ++index) {
-    has_valid_chunk_[index] = index < chunks->size() && is_valid_chunk((*chunks)[index]);
+    has_valid_chunk_[index] = static_cast<bool>(validate_chunk(*chunks, index));
   }
   BatchOutcome outcome = BatchOutcome::kComputed;
   if (!chunks) {
@@ -124,7 +129,7 @@ void BatchDispatcher::evict_robots(BrainTime now, std::vector<RequestContext>& r
 }
 
 void BatchDispatcher::check_outputs(BrainTime now, const FinishedBatch& batch,
-                                    const Result<std::vector<Trajectory>>& chunks) {
+                                    const Result<std::vector<PolicyChunk>>& chunks) {
   const std::size_t worker_index = batch.worker_index;
   if (batch.kind == BatchKind::kCalibration && batch.size > 0 && has_valid_chunk_.front()) {
     state_.outputs.record_calibration(
@@ -296,8 +301,10 @@ void BatchDispatcher::start_batch(BrainTime now, std::size_t worker_index, bool 
     if (robot == nullptr || (is_trial && replies_.refuse_if_quarantined(now, context))) {
       continue;
     }
-    if (!robot->plan.adopt_plan(state_.policy.joints, context, committed_motion)) {
-      replies_.send_go_local(now, context, proto::GoLocal::REASON_DEADLINE);
+    if (!robot->plan.adopt_plan(state_.policy.joints, context, committed_motion) ||
+        !robot->attachments.resolve_state(context, robot->plan.get_parent_sequence(), input)) {
+      replies_.send_go_local(now, context, proto::GoLocal::REASON_DEADLINE, {}, {},
+                             /*needs_policy_state=*/context.state_source == StateSource::kOwner);
       continue;
     }
     robot->plan.fill_input(state_.policy.joints, context,

@@ -17,7 +17,7 @@ class BatchDispatcher {
   void refuse_expired_requests(BrainTime now);
   void calibrate_if_idle(BrainTime now);
   void handle_batch_completion(BrainTime now, std::size_t worker_index,
-                               const Result<std::vector<Trajectory>>& chunks,
+                               const Result<std::vector<PolicyChunk>>& chunks,
                                Duration delivery_delay, std::span<const InputFault> faults);
 
  private:
@@ -28,12 +28,12 @@ class BatchDispatcher {
   [[nodiscard]] std::optional<std::size_t> find_overtaken_layout(BrainTime now) const;
   void start_batch(BrainTime now, std::size_t worker_index, bool is_trial);
   void reply_to_batch(BrainTime now, const WorkerBatch& batch,
-                      const Result<std::vector<Trajectory>>& chunks,
+                      const Result<std::vector<PolicyChunk>>& chunks,
                       std::span<const InputFault> faults);
   void evict_robots(BrainTime now, std::vector<RequestContext>& refused_requests);
   // Call it after the chunks are stamped. It can start a calibration on the batch's worker.
   void check_outputs(BrainTime now, const FinishedBatch& batch,
-                     const Result<std::vector<Trajectory>>& chunks);
+                     const Result<std::vector<PolicyChunk>>& chunks);
   void start_calibration(BrainTime now);
   // Without a calibration input, the batch is empty.
   void start_calibration_batch(BrainTime now, std::size_t worker_index, bool has_task = false);

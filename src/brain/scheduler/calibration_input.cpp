@@ -16,6 +16,7 @@ void CalibrationInput::handle_batch_start(BrainTime now, std::size_t worker_inde
       inputs, [&](const PolicyInput& entry) { return entry.task || !requires_task_; });
   if (input != inputs.end()) {
     candidate_ = *input;
+    candidate_->is_calibration = true;
     candidate_input_index_ = input - inputs.begin();
     candidate_worker_index_ = worker_index;
   }

@@ -15,6 +15,7 @@ std::size_t count_allocated_bytes(const PolicyInput& input) {
   for (const Tensor& tensor : input.tensors) {
     byte_count += tensor.name.capacity() + tensor.data.capacity();
   }
+  byte_count += input.state.capacity();
   return byte_count + (input.task ? input.task->id.capacity() + input.task->payload.capacity() : 0);
 }
 

@@ -163,17 +163,18 @@ void ReplySender::fill_schedule(BrainTime now, const RequestContext& request_con
 
 std::optional<ChunkStamp> ReplySender::stamp_chunk(BrainTime now,
                                                    const RequestContext& request_context,
-                                                   const Trajectory& trajectory) {
+                                                   const PolicyChunk& chunk) {
   RobotEntry* robot = state_.robots.find_robot(request_context.robot_key);
   if (robot == nullptr) {
     return std::nullopt;
   }
   std::optional<ChunkStamp> stamp =
-      robot->plan.stamp_chunk(now, state_.policy.joints, request_context, trajectory);
+      robot->plan.stamp_chunk(now, state_.policy.joints, request_context, chunk);
   RobotService& service = robot->service;
   service.timing.finish_time = now;
   service.timing.coverage_deadline = request_context.get_coverage_deadline();
   if (stamp) {
+    robot->attachments.record_chunk(request_context, chunk);
     ++service.chunk_count;
     robot->input_check = stamp->is_hold ? robot->input_check : InputCheck::kPassed;
     service.chunk_horizon = stamp->expiry_delay;
@@ -213,6 +214,11 @@ void ReplySender::transmit_chunk(BrainTime now, const RequestContext& request_co
   chunk.set_epoch(request_context.epoch.value);
   chunk.set_brain_id(state_.brain_id.value);
   encode_trajectory(trajectory, *chunk.mutable_trajectory());
+  chunk.clear_outputs();
+  chunk.clear_policy_state();
+  if (const RobotEntry* robot = state_.robots.find_robot(request_context.robot_key)) {
+    robot->attachments.encode_attachments(request_context.sequence, chunk);
+  }
   fill_schedule(now, request_context, *chunk.mutable_schedule());
   for (std::uint32_t index = 0; index <= limit_copy_count(request_context.extra_reply_count);
        ++index) {
@@ -232,7 +238,7 @@ void ReplySender::refuse_expired_request(BrainTime now, const RequestContext& re
 
 void ReplySender::send_go_local(BrainTime now, const RequestContext& request_context,
                                 proto::GoLocal::Reason reason, const std::string& detail,
-                                Duration retry_after) {
+                                Duration retry_after, bool needs_policy_state) {
   ++state_.counters.go_local_count;
   // A handover during the robot's trial would repeat that trial on another brain.
   if (reason == proto::GoLocal::REASON_POLICY_FAILURE &&
@@ -251,6 +257,7 @@ void ReplySender::send_go_local(BrainTime now, const RequestContext& request_con
   go_local.set_brain_id(state_.brain_id.value);
   go_local.set_reason(reason);
   go_local.set_detail(detail);
+  go_local.set_needs_policy_state(needs_policy_state);
   if (reason == proto::GoLocal::REASON_JOINT_MISMATCH) {
     go_local.mutable_policy_joints()->Add(joint_descriptions_.begin(), joint_descriptions_.end());
   }

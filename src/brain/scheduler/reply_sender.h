@@ -14,14 +14,14 @@ class ReplySender {
 
   // See PlanChain::stamp_chunk. The robot's next computation may start after it.
   std::optional<ChunkStamp> stamp_chunk(BrainTime now, const RequestContext& request_context,
-                                        const Trajectory& trajectory);
+                                        const PolicyChunk& chunk);
   // Sends REASON_DEADLINE without a `stamp`.
   void send_chunk(BrainTime now, const RequestContext& request_context,
                   const Trajectory& trajectory, const std::optional<ChunkStamp>& stamp);
   void send_invitations(BrainTime now);
   void send_go_local(BrainTime now, const RequestContext& request_context,
                      proto::GoLocal::Reason reason, const std::string& detail = {},
-                     Duration retry_after = {});
+                     Duration retry_after = {}, bool needs_policy_state = false);
   void refuse_expired_request(BrainTime now, const RequestContext& request_context);
   // Returns true if it has sent REASON_QUARANTINED.
   bool refuse_if_quarantined(BrainTime now, const RequestContext& request_context);

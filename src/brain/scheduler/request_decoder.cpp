@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "protocol/attachments.h"
 #include "protocol/conversion.h"
 #include "support/common/check.h"
 
@@ -60,7 +61,22 @@ Result<> decode_committed_motion(const proto::ChunkRequest& request, std::size_t
   return {};
 }
 
+PickState decode_pick_state(const proto::TaskContext& task) {
+  if (task.pick_state() == 0 ||
+      task.pick_state() > static_cast<std::uint32_t>(PickState::kInterrupted)) {
+    return task.has_permit() ? PickState::kPermitted : PickState::kAssigned;
+  }
+  return static_cast<PickState>(task.pick_state());
+}
+
 }  // namespace
+
+StateSource decode_state_source(const proto::ChunkRequest& request) {
+  if (!request.has_policy_state()) {
+    return StateSource::kUnstated;
+  }
+  return request.policy_state().is_omitted() ? StateSource::kOwner : StateSource::kRequest;
+}
 
 bool is_valid_clock_value(std::int64_t nanoseconds) {
   return is_within(nanoseconds, kMaxClockValue);
@@ -78,6 +94,12 @@ Result<> decode_request(proto::ChunkRequest& request, std::size_t joint_count,
                         QueuedRequest& output) {
   PolicyInput& input = output.input;
   input.horizon = Duration{request.horizon_ns()};
+  input.sequence = PlanSequence{request.sequence()};
+  input.observation_time = RobotTime{Duration{request.observation_time_ns()}};
+  input.scene_version = request.scene_version();
+  input.is_calibration = false;
+  RETURN_IF_ERROR(validate_attachments({}, request.policy_state().data()));
+  input.state = request.policy_state().data();
   RETURN_IF_ERROR(decode_joint_values(request.joint_positions(), "joint_positions", joint_count,
                                       input.joint_positions));
   RETURN_IF_ERROR(decode_joint_values(request.joint_velocities(), "joint_velocities", joint_count,
@@ -106,6 +128,8 @@ Result<> decode_request(proto::ChunkRequest& request, std::size_t joint_count,
   task.id = request.task().task_id();
   task.payload = request.task().payload();
   task.has_permit = request.task().has_permit();
+  task.attempt = request.task().attempt();
+  task.pick_state = decode_pick_state(request.task());
   return {};
 }
 

@@ -52,7 +52,9 @@ RequestContext make_request_context(BrainTime arrival_time, const Endpoint& sour
           .origin_time = origin_time,
           .first_packet_time = first_packet_time,
           .arrival_time = arrival_time,
-          .extra_reply_count = std::min(request.extra_reply_count(), kMaxExtraReplyCount)};
+          .extra_reply_count = std::min(request.extra_reply_count(), kMaxExtraReplyCount),
+          .state_source = decode_state_source(request),
+          .attempt = request.task().attempt()};
 }
 
 RobotDemand decode_demand(const RequestContext& request_context,

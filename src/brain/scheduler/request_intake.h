@@ -38,7 +38,7 @@ class RequestIntake {
   SchedulerState& state_;
   ReplySender& replies_;
   DecodingStage& decoding_;
-  Trajectory held_chunk_;
+  PolicyChunk held_chunk_;
   std::uint64_t joint_fingerprint_ = 0;
 };
 

@@ -161,7 +161,7 @@ Result<> OpenpiPolicy::check_divergence(const PolicyInput& input) {
 }
 
 Result<> OpenpiPolicy::compute_chunks(std::span<const PolicyInput> inputs,
-                                      std::span<Trajectory> chunks) {
+                                      std::span<PolicyChunk> chunks) {
   faults_.clear();
   for (std::size_t index = 0; index < inputs.size(); ++index) {
     RETURN_IF_ERROR(finish_call(compute_chunk(index, inputs[index], chunks[index])));
@@ -170,7 +170,7 @@ Result<> OpenpiPolicy::compute_chunks(std::span<const PolicyInput> inputs,
 }
 
 Result<> OpenpiPolicy::compute_chunk(std::size_t input_index, const PolicyInput& input,
-                                     Trajectory& chunk) {
+                                     PolicyChunk& chunk) {
   chunk = {};
   if (const Result<> result = encode_openpi_observation(settings_, input, request_); !result) {
     faults_.push_back({input_index, /*has_raised=*/false, result.error().message});
@@ -189,11 +189,11 @@ Result<> OpenpiPolicy::compute_chunk(std::size_t input_index, const PolicyInput&
     RETURN_IF_ERROR(check_divergence(input));
   }
   if (!input.task) {
-    chunk = plan_hold(settings_, input);
+    chunk = {plan_hold(settings_, input)};
     return {};
   }
   if (Result<Trajectory> plan = resample_actions(settings_, input, *actions)) {
-    chunk = *std::move(plan);
+    chunk = {*std::move(plan)};
   } else {
     faults_.push_back({input_index, /*has_raised=*/false, plan.error().message});
   }

@@ -17,7 +17,7 @@ class OpenpiPolicy final : public Policy {
   // A robot without a task gets a chunk that holds its position, because a model always acts on
   // its prompt. The server is still called, so that its measured cost and health stay valid.
   Result<> compute_chunks(std::span<const PolicyInput> inputs,
-                          std::span<Trajectory> chunks) override;
+                          std::span<PolicyChunk> chunks) override;
   [[nodiscard]] std::span<const InputFault> get_input_faults() const override { return faults_; }
   Result<> check_health() override { return finish_call(refresh_connection()); }
   void cancel_calls() override { client_.cancel_calls(); }
@@ -33,7 +33,7 @@ class OpenpiPolicy final : public Policy {
   Result<> run_warm_up();
   // Decides whether the server is at fault for actions that are not finite.
   Result<> check_divergence(const PolicyInput& input);
-  Result<> compute_chunk(std::size_t input_index, const PolicyInput& input, Trajectory& chunk);
+  Result<> compute_chunk(std::size_t input_index, const PolicyInput& input, PolicyChunk& chunk);
   // Passes a success through. After an Error it closes the connection and adds the server's URL.
   Result<> finish_call(const Result<>& result);
 

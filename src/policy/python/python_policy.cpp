@@ -70,7 +70,7 @@ void PythonPolicy::submit_batch(std::span<const PolicyInput> inputs) {
 }
 
 Result<> PythonPolicy::compute_chunks(std::span<const PolicyInput> inputs,
-                                      std::span<Trajectory> chunks) {
+                                      std::span<PolicyChunk> chunks) {
   if (process_ == nullptr) {
     return Error{"the policy process is not running"};
   }
@@ -94,7 +94,7 @@ Result<> PythonPolicy::compute_chunks(std::span<const PolicyInput> inputs,
 Result<std::optional<InputFault>> PythonPolicy::run_reference(const PolicyInput& input,
                                                               Duration timeout) {
   std::vector<InputFault> faults = std::exchange(faults_, {});
-  Trajectory chunk;
+  PolicyChunk chunk;
   const Result<> result =
       receive_chunks(send_batch({&input, 1}, timeout), {&input, 1}, {&chunk, 1});
   faults_.swap(faults);
@@ -120,7 +120,7 @@ PythonPolicy::Submission PythonPolicy::send_batch(std::span<const PolicyInput> i
 
 Result<> PythonPolicy::receive_chunks(const Submission& submission,
                                       std::span<const PolicyInput> inputs,
-                                      std::span<Trajectory> chunks) {
+                                      std::span<PolicyChunk> chunks) {
   const auto receive_reply = [&]() -> Result<> {
     const BrainTime deadline = submission.start_time + submission.timeout;
     RETURN_IF_ERROR(submission.result);
@@ -174,7 +174,7 @@ Result<> PythonPolicy::receive_message(BrainTime deadline) {
 }
 
 Result<> PythonPolicy::decode_reply(std::span<const std::size_t> input_indices,
-                                    std::span<Trajectory> chunks) {
+                                    std::span<PolicyChunk> chunks) {
   const std::string_view body = reply_;
   const Result<BufferSet> retained_buffers = python_protocol::decode_reply(
       body.substr(0, reply_data_bytes_), body.substr(reply_data_bytes_), joint_count_,

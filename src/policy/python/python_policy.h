@@ -25,7 +25,7 @@ class PythonPolicy final : public Policy {
 
   Result<> warm_up() override;
   Result<> compute_chunks(std::span<const PolicyInput> inputs,
-                          std::span<Trajectory> chunks) override;
+                          std::span<PolicyChunk> chunks) override;
   void predict_batch(std::span<const SharedTensors> tensors, bool is_final) override {
     stager_.predict_batch(tensors, is_final);
   }
@@ -48,14 +48,14 @@ class PythonPolicy final : public Policy {
   Submission send_batch(std::span<const PolicyInput> inputs, Duration timeout,
                         const std::optional<StagedBatch>& staged_batch = {});
   Result<> receive_chunks(const Submission& submission, std::span<const PolicyInput> inputs,
-                          std::span<Trajectory> chunks);
+                          std::span<PolicyChunk> chunks);
   // Returns the fault of `input`, if it has raised. Leaves faults_ unchanged.
   Result<std::optional<InputFault>> run_reference(const PolicyInput& input, Duration timeout);
   // Passes a success through. After an Error it stops the process, and adds how that ended.
   Result<> finish_call(const Result<>& result, BrainTime start_time, Duration timeout);
   // Fills reply_ and reply_data_bytes_.
   Result<> receive_message(BrainTime deadline);
-  Result<> decode_reply(std::span<const std::size_t> input_indices, std::span<Trajectory> chunks);
+  Result<> decode_reply(std::span<const std::size_t> input_indices, std::span<PolicyChunk> chunks);
 
   PythonSettings settings_;
   WorkerCommand command_;

@@ -96,6 +96,7 @@ void ReferenceInputs::add_input(PolicyInput input) {
       inputs_.pop_front();
     }
   }
+  input.is_calibration = true;
   inputs_.push_back(std::move(input));
 }
 

@@ -168,7 +168,7 @@ Result<MessageSizes> decode_prefix(std::string_view prefix) {
 
 Result<BufferSet> decode_reply(std::string_view data, std::string_view header,
                                std::size_t joint_count, std::span<const std::size_t> input_indices,
-                               std::span<Trajectory> chunks, std::vector<InputFault>& faults) {
+                               std::span<PolicyChunk> chunks, std::vector<InputFault>& faults) {
   faults.clear();
   try {
     const json reply = json::parse(header);

@@ -39,6 +39,6 @@ Result<MessageSizes> decode_prefix(std::string_view prefix);
 // The reply to a warm-up has no chunk. Returns the buffers that the brain must not write.
 Result<BufferSet> decode_reply(std::string_view data, std::string_view header,
                                std::size_t joint_count, std::span<const std::size_t> input_indices,
-                               std::span<Trajectory> chunks, std::vector<InputFault>& faults);
+                               std::span<PolicyChunk> chunks, std::vector<InputFault>& faults);
 
 }  // namespace fleetbrain::python_protocol

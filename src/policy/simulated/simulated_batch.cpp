@@ -9,7 +9,7 @@
 
 namespace fleetbrain {
 
-SimulatedBatch simulate_batch(std::span<const PolicyInput> inputs, std::span<Trajectory> chunks,
+SimulatedBatch simulate_batch(std::span<const PolicyInput> inputs, std::span<PolicyChunk> chunks,
                               Duration delay) {
   SimulatedBatch batch{.duration = delay};
   for (std::size_t index = 0; index < inputs.size() && batch.result; ++index) {

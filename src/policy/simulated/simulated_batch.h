@@ -14,7 +14,7 @@ struct SimulatedBatch {
 
 // Plans the toy arm's chunks, and applies each input's InputEffect to a batch that would otherwise
 // take `delay`.
-SimulatedBatch simulate_batch(std::span<const PolicyInput> inputs, std::span<Trajectory> chunks,
+SimulatedBatch simulate_batch(std::span<const PolicyInput> inputs, std::span<PolicyChunk> chunks,
                               Duration delay);
 
 }  // namespace fleetbrain

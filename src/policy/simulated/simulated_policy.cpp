@@ -31,7 +31,7 @@ void append_failure_log(const SimulatedBatch& batch) {
 }  // namespace
 
 Result<> SimulatedPolicy::compute_chunks(std::span<const PolicyInput> inputs,
-                                         std::span<Trajectory> chunks) {
+                                         std::span<PolicyChunk> chunks) {
   CHECK(inputs.size() == chunks.size());
   const auto start_time = std::chrono::steady_clock::now();
   std::unique_lock lock(mutex_);

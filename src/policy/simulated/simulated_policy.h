@@ -19,7 +19,7 @@ class SimulatedPolicy final : public Policy {
 
   Result<> warm_up() override;
   Result<> compute_chunks(std::span<const PolicyInput> inputs,
-                          std::span<Trajectory> chunks) override;
+                          std::span<PolicyChunk> chunks) override;
   [[nodiscard]] std::span<const InputFault> get_input_faults() const override {
     return batch_.faults;
   }

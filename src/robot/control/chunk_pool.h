@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "fleetbrain/motion.h"
+#include "fleetbrain/policy_outputs.h"
 #include "robot/control/epoch_fence.h"
 #include "support/common/prefetch.h"
 
@@ -25,11 +26,13 @@ struct ChunkHeader {
   AttemptNumber permitted_attempt;  // The attempt whose permit the request announced.
   Duration motion_lag{};            // TickGrid::get_lag, as the committed motion assumes it.
   Duration trimmed_time{};          // The trajectory's offset at start_time.
+  AttemptNumber attempt{};          // The attempt that was open at the request.
 };
 
 struct Chunk {
   ChunkHeader header;
   Trajectory trajectory;  // With velocities.
+  std::vector<OutputSeries> outputs{};
 };
 
 // Fixed set of chunk buffers. The session fills a free one and publishes it; from then on both

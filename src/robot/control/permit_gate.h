@@ -41,6 +41,9 @@ class PermitGate {
   [[nodiscard]] bool may_close_gripper() const noexcept { return grippers_.may_close(); }
   [[nodiscard]] bool is_holding_item() const noexcept { return grippers_.is_holding(); }
   [[nodiscard]] PickState get_state() const noexcept { return state_; }
+  [[nodiscard]] AttemptNumber get_attempt() const noexcept {
+    return state_ == PickState::kIdle ? AttemptNumber{} : number_;
+  }
   [[nodiscard]] const RobotTask* get_task() const noexcept {
     return state_ == PickState::kIdle ? nullptr : &shared_.offers.get_read_buffer().task;
   }

@@ -39,6 +39,7 @@ struct MotionSnapshot {
   bool may_close_gripper = false;
   bool is_holding_item = false;
   PickState pick_state = PickState::kIdle;
+  AttemptNumber attempt;  // Of pick_state.
   std::vector<double> values;
 };
 

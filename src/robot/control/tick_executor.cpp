@@ -114,6 +114,10 @@ TICK_INLINE void TickExecutor::advance_motion(RobotTime now, Duration tick_time,
     output.brain_id = chunk->header.lease.brain_id;
     output.observation_time = chunk->header.observation_time;
     output.planned_positions = limiter_.get_target().positions;
+    if (!chunk->outputs.empty() && chunk->header.attempt == permit_gate_.get_attempt()) {
+      output.outputs =
+          output_sampler_.sample_outputs(chunk->outputs, get_chunk_offset(chunk->header, instant));
+    }
   } else {
     follow_fallback(now, tick.step);
   }
@@ -255,6 +259,7 @@ TICK_INLINE void TickExecutor::publish_snapshot(const TickInstant& instant,
   snapshot.may_close_gripper = permit_gate_.may_close_gripper();
   snapshot.is_holding_item = permit_gate_.is_holding_item();
   snapshot.pick_state = permit_gate_.get_state();
+  snapshot.attempt = permit_gate_.get_attempt();
   const JointState measured_state = monitor_.get_state();
   const JointState command = limiter_.get_command();
   const std::span<const double> accelerations = limiter_.get_accelerations();

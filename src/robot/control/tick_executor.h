@@ -2,6 +2,7 @@
 
 #include "robot/control/measurement_monitor.h"
 #include "robot/control/motion_limiter.h"
+#include "robot/control/output_sampler.h"
 #include "robot/control/permit_gate.h"
 #include "robot/control/shared_state.h"
 #include "robot/control/tick_grid.h"
@@ -61,6 +62,7 @@ class TickExecutor {
   std::uint8_t following_error_tick_count_ = 0;
   RobotTime stop_time_;
   PermitGate permit_gate_;
+  OutputSampler output_sampler_;
 };
 
 }  // namespace fleetbrain

@@ -171,7 +171,8 @@ void AttemptTracker::fill_sync_request(RobotTime now, proto::SyncRequest& reques
   }
 }
 
-void AttemptTracker::fill_chunk_request(proto::ChunkRequest& request) const {
+void AttemptTracker::fill_chunk_request(const MotionSnapshot& snapshot,
+                                        proto::ChunkRequest& request) const {
   if (!has_attempt()) {
     request.clear_task();
     return;
@@ -180,6 +181,14 @@ void AttemptTracker::fill_chunk_request(proto::ChunkRequest& request) const {
   task.set_task_id(offer_.task.id);
   task.set_payload(offer_.task.payload);
   task.set_has_permit(offer_.permit_expiry.has_value());
+  task.set_attempt(offer_.task.attempt);
+  // The session learns of a task and of its permit before the tick does.
+  PickState state = is_permit_requested_ ? PickState::kPermitRequested : PickState::kAssigned;
+  if (offer_.permit_expiry) {
+    state = snapshot.attempt == offer_.number ? std::max(snapshot.pick_state, PickState::kPermitted)
+                                              : PickState::kPermitSpent;
+  }
+  task.set_pick_state(static_cast<std::uint32_t>(state));
 }
 
 }  // namespace fleetbrain

@@ -30,7 +30,7 @@ class AttemptTracker {
 
   // The first call after the tick half has asked for the permit starts the permit's lifetime.
   void fill_sync_request(RobotTime now, proto::SyncRequest& request);
-  void fill_chunk_request(proto::ChunkRequest& request) const;
+  void fill_chunk_request(const MotionSnapshot& snapshot, proto::ChunkRequest& request) const;
 
   [[nodiscard]] AttemptNumber get_attempt() const { return offer_.number; }
   // Of the open attempt. No other owner learns of the attempt or of its outcome.

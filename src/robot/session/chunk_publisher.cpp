@@ -4,6 +4,7 @@
 
 #include "motion/chunk_validation.h"
 #include "motion/interpolation.h"
+#include "protocol/attachments.h"
 #include "protocol/conversion.h"
 #include "support/common/check.h"
 
@@ -23,6 +24,7 @@ Result<bool> ChunkPublisher::publish_chunk(const ChunkHeader& header, const prot
   Trajectory& trajectory = chunk->trajectory;
   const RobotTime origin = header.start_time - header.trimmed_time;
   RETURN_IF_ERROR(decode_trajectory(message.trajectory(), options_.joints.size(), trajectory));
+  RETURN_IF_ERROR(decode_outputs(message, chunk->outputs));
   RETURN_IF_ERROR(
       fit_trajectory(options_.joints, snapshot.get_command(), origin - *snapshot.time, trajectory));
   estimate_missing_velocities(trajectory);
@@ -44,6 +46,7 @@ Result<bool> ChunkPublisher::publish_chunk(const ChunkHeader& header, const prot
   newest_ = header;
   newest_.expiry_time = expiry_time;
   newest_step_ = trajectory.step;
+  policy_state_.handle_accepted_chunk(header, message);
   chunk->header = newest_;
   shared_.chunks.publish_chunk(*chunk);
   return true;

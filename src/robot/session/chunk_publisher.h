@@ -3,6 +3,7 @@
 #include "fleetbrain/result.h"
 #include "proto/robot_control.pb.h"
 #include "robot/session/motion_predictor.h"
+#include "robot/session/policy_state_store.h"
 
 namespace fleetbrain {
 
@@ -22,6 +23,7 @@ class ChunkPublisher {
     return predictor_.predict_motion(snapshot, request, newest_, newest_step_);
   }
 
+  PolicyStateStore& get_policy_state() { return policy_state_; }
   [[nodiscard]] const ChunkHeader& get_newest_header() const { return newest_; }
   [[nodiscard]] RobotTime get_coverage_end() const { return newest_.expiry_time; }
   // The start_time of the newest chunk that follows an interval without one.
@@ -35,6 +37,7 @@ class ChunkPublisher {
   ChunkHeader newest_;
   Duration newest_step_{};
   RobotTime gap_end_;
+  PolicyStateStore policy_state_;
 };
 
 }  // namespace fleetbrain

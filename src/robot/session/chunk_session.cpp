@@ -141,7 +141,8 @@ Result<> ChunkSession::send_request(RobotTime now) {
                      .expiry_time = now + options.horizon,
                      .scene_version = scene_version_,
                      .permitted_attempt = context_.attempts.get_permitted_attempt(),
-                     .motion_lag = snapshot.motion_lag};
+                     .motion_lag = snapshot.motion_lag,
+                     .attempt = context_.attempts.get_attempt()};
   header.start_time = std::max(
       header.start_time,
       std::min(now + get_link().get_min_start_delay(activity_), publisher_.get_coverage_end()));
@@ -297,6 +298,7 @@ void ChunkSession::handle_go_local(RobotTime now, const proto::GoLocal& message)
   }
   is_held_ = false;
   cycle_.suspend_until(now + clamp_nanoseconds(message.retry_after_ns(), kMaxRetryDelay));
+  publisher_.get_policy_state().handle_go_local(now, message);
   refusal_.record_go_local(message, context_.options.joints);
   if (reason != Reason::REASON_SHED || message.retry_after_ns() > 0) {
     schedule_retry(now);

@@ -42,7 +42,8 @@ Result<> RequestEncoder::encode_request(ChunkHeader& header, const MotionSnapsho
     request.add_joint_velocities(static_cast<float>(velocities[joint]));
   }
   encode_committed_motion(header, snapshot, request);
-  context_.attempts.fill_chunk_request(request);
+  context_.attempts.fill_chunk_request(snapshot, request);
+  publisher_.get_policy_state().encode_state(header, request);
   request.clear_tensors();
   RETURN_IF_ERROR(read_sensors(header, byte_budget, turnaround, request));
   const Duration max_delay = scale_duration(header.expiry_time - now, kMaxDelayFraction);

@@ -53,7 +53,7 @@ void BrainShard::start_process(Duration now, std::uint32_t start_count, const Br
                                const std::shared_ptr<const ClusterConfig>& config) {
   const BrainId brain_id{context_.network.get_brain(machine_)};
   const std::size_t worker_count = config->find_brain(brain_id)->worker_count;
-  worker_results_.resize(worker_count, std::vector<Trajectory>{});
+  worker_results_.resize(worker_count, std::vector<PolicyChunk>{});
   worker_batches_.resize(worker_count);
   effect_delays_.resize(worker_count);
   completion_times_.resize(worker_count, Duration::max());
@@ -131,7 +131,7 @@ void BrainShard::send_datagram(const Endpoint& destination, std::string_view pac
 }
 
 void BrainShard::start_batch(std::size_t worker_index, std::vector<PolicyInput> inputs) {
-  std::vector<Trajectory>& chunks = *worker_results_[worker_index];
+  std::vector<PolicyChunk>& chunks = *worker_results_[worker_index];
   chunks.resize(inputs.size());
   const Duration delay = draw_batch_delay(context_.scenario.policy.delay, inputs.size(), random_);
   const SimulatedBatch& batch = worker_batches_[worker_index] =

@@ -75,13 +75,13 @@ class BrainShard final : private BrainEnvironment {
   std::uint32_t start_count_ = 0;
   std::optional<BrainCore> core_;
   std::unique_ptr<BulkThread> bulk_thread_;  // From the first bulk packet of the process.
-  std::vector<Result<std::vector<Trajectory>>> worker_results_;
+  std::vector<Result<std::vector<PolicyChunk>>> worker_results_;
   std::vector<SimulatedBatch> worker_batches_;
   std::vector<DecodingJob> decoding_jobs_;  // By decoder.
   std::vector<Duration> effect_delays_;  // Of those batches. No batch time factor applies to them.
   // Per worker, of the one completion event that counts; Duration::max() while it is idle.
   std::vector<Duration> completion_times_;
-  Result<std::vector<Trajectory>> finished_result_ = std::vector<Trajectory>{};
+  Result<std::vector<PolicyChunk>> finished_result_ = std::vector<PolicyChunk>{};
   std::vector<WorkerFailureEvent> worker_failures_;
   std::vector<std::size_t> failure_indices_;  // Per worker, of its newest failure.
   bool is_paused_ = false;

@@ -49,7 +49,7 @@ class OpenpiPolicyTest : public testing::Test {
   StandInServer server;
   OpenpiSettings settings = make_stand_in_settings({224, 224, 3});
   std::optional<OpenpiPolicy> policy;
-  Trajectory chunk;
+  PolicyChunk chunk;
   std::string refusal;
 };
 

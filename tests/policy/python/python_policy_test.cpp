@@ -56,7 +56,7 @@ class PythonPolicyTest : public testing::Test {
   ClusterConfig config;
   Duration warm_up_timeout = 60s;
   std::optional<PythonPolicy> policy;
-  std::vector<Trajectory> chunks{1};
+  std::vector<PolicyChunk> chunks{1};
 };
 
 TEST_F(PythonPolicyTest, PassesTheWholeObservationAfterWarmingUpEveryBatchSize) {
@@ -103,7 +103,8 @@ TEST_F(PythonPolicyTest, PassesEachRobotsPreviousPlan) {
   ASSERT_EQ(get_error(policy->compute_chunks(inputs, chunks)), "");
   for (std::size_t index = 0; index < inputs.size(); ++index) {
     const Trajectory& plan = inputs[index].previous_plan;
-    EXPECT_THAT(chunks[index], FieldsAre(2, plan.step, plan.positions, plan.velocities));
+    EXPECT_THAT(Trajectory(chunks[index]),
+                FieldsAre(2, plan.step, plan.positions, plan.velocities));
   }
 }
 

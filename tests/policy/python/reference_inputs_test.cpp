@@ -49,7 +49,7 @@ class ReferenceInputsTest : public testing::Test {
   }
 
   std::optional<PythonPolicy> policy;
-  std::vector<Trajectory> chunks{1};
+  std::vector<PolicyChunk> chunks{1};
 };
 
 TEST_F(ReferenceInputsTest, ProcessThatRaisesOnEveryTaskFailsAfterEachRestart) {

@@ -56,7 +56,7 @@ class SharedBatchTest : public testing::Test {
 
   std::unique_ptr<PythonPolicy> policy_ = start_policy();
   std::vector<PolicyInput> inputs_;
-  std::vector<Trajectory> chunks_;
+  std::vector<PolicyChunk> chunks_;
 };
 
 TEST_F(SharedBatchTest, WholeBatchIsOneArrayThatThePolicyMayModify) {

@@ -10,7 +10,7 @@
 namespace fleetbrain {
 namespace {
 
-Result<> compute_one_chunk(SimulatedPolicy& policy, Trajectory& chunk) {
+Result<> compute_one_chunk(SimulatedPolicy& policy, PolicyChunk& chunk) {
   const PolicyInput input{.joint_positions = std::vector<float>(toy_arm::kJointCount, 0),
                           .horizon = 800ms};
   return policy.compute_chunks({&input, 1}, {&chunk, 1});
@@ -37,7 +37,7 @@ TEST(SimulatedPolicyTest, WaitsForAtLeastTheUpdatedDelay) {
   SimulatedPolicy policy({.batch_base = 0ms}, 1);
   policy.update_config({.batch_base = 30ms, .jitter_sigma = 0});
   const Duration start_time = read_boot_clock();
-  Trajectory chunk;
+  PolicyChunk chunk;
   ASSERT_TRUE(compute_one_chunk(policy, chunk));
   EXPECT_GE(read_boot_clock() - start_time, 30ms);
   EXPECT_FALSE(chunk.positions.empty());
@@ -45,7 +45,7 @@ TEST(SimulatedPolicyTest, WaitsForAtLeastTheUpdatedDelay) {
 
 TEST(SimulatedPolicyTest, CancelEndsTheWait) {
   SimulatedPolicy policy({.batch_base = 1h}, 1);
-  Trajectory chunk;
+  PolicyChunk chunk;
   auto result = std::async(std::launch::async, [&] { return compute_one_chunk(policy, chunk); });
   policy.cancel_calls();
   EXPECT_FALSE(result.get());

@@ -47,7 +47,7 @@ class PickWorld::Brain : public BrainEnvironment {
   }
 
   void start_batch(std::size_t worker_index, std::vector<PolicyInput> inputs) override {
-    std::vector<Trajectory> chunks(inputs.size());
+    std::vector<PolicyChunk> chunks(inputs.size());
     for (std::size_t index = 0; index < inputs.size(); ++index) {
       toy_arm::plan_chunk(inputs[index], chunks[index]);
     }
