@@ -23,6 +23,8 @@ enum class ElementType : std::uint8_t {
   // (..., height, width, channels) or (..., channels, height, width), with 1 or 3 channels. The
   // frames of the leading dimensions are stacked from top to bottom in the file.
   kJpeg = 8,
+  // A video frame, with the shapes of kJpeg. Only the runtime produces it.
+  kVideo = 9,
 };
 
 // One named part of an observation.

@@ -8,6 +8,7 @@
 #include "brain/request_context.h"
 #include "fleetbrain/policy.h"
 #include "proto/ledger.pb.h"
+#include "protocol/picture.h"
 #include "support/common/datagram.h"
 
 namespace fleetbrain {
@@ -35,12 +36,21 @@ struct DriverLimits {
 struct DecodingLimits {
   std::size_t decoder_count = 0;  // With 0, the policy gets all tensors as they have arrived.
   std::size_t max_batch_bytes = SIZE_MAX;  // Decoded, of one worker.
+  std::size_t max_picture_bytes = 0;  // Of all robots. With 0, the brain does not announce video.
+};
+
+// The video of one DecodingJob.
+struct FrameDecoding {
+  PlanSequence sequence;
+  SharedPicture reference;  // nullptr for a key frame.
+  SharedPicture picture;    // The decoder sets it before it completes the job.
 };
 
 // A robot's jobs run one at a time and in the order of its requests, of which some may be skipped.
 struct DecodingJob {
   RobotKey robot_key = 0;
   std::vector<Tensor> tensors;
+  std::shared_ptr<FrameDecoding> frame;  // nullptr for a request without video.
 };
 
 struct QuarantineEvent {

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "brain/attachment_chain.h"
+#include "brain/picture_store.h"
 #include "brain/plan_chain.h"
 
 namespace fleetbrain {
@@ -144,6 +145,7 @@ struct RobotEntry {
   PlanChain plan;
   AttachmentChain attachments;
   RobotService service;
+  PictureStore pictures;
 };
 
 }  // namespace fleetbrain

@@ -19,12 +19,25 @@ RobotEntry* RobotTable::find_robot(RobotKey key) {
 }
 
 bool RobotTable::try_erase_robot(RobotKey key) {
-  if (const RobotEntry* robot = find_robot(key);
-      robot != nullptr && robot->service.state != ServiceState::kAbsent) {
-    return false;
+  if (RobotEntry* robot = find_robot(key)) {
+    if (robot->service.state != ServiceState::kAbsent) {
+      return false;
+    }
+    robot->pictures.release_all_pictures(picture_memory_);
   }
   robots_.erase(key);
   return true;
+}
+
+void RobotTable::reclaim_picture_memory() {
+  if (!std::exchange(picture_memory_.is_exhausted, false)) {
+    return;
+  }
+  for (const auto& [key, robot] : robots_) {
+    if (robot->service.state == ServiceState::kAbsent) {
+      robot->pictures.release_all_pictures(picture_memory_);
+    }
+  }
 }
 
 void RobotTable::prefetch_robot(RobotKey key) const {

@@ -18,7 +18,12 @@ class RobotTable {
   bool try_erase_robot(RobotKey key);
   void prefetch_robot(RobotKey key) const;
 
+  PictureMemory& get_picture_memory() { return picture_memory_; }
+  // If that memory is exhausted, releases the pictures of the robots that send no requests.
+  void reclaim_picture_memory();
+
  private:
+  PictureMemory picture_memory_;
   boost::unordered_flat_map<RobotKey, std::unique_ptr<RobotEntry>> robots_;
 };
 

@@ -31,6 +31,8 @@ std::size_t get_element_bytes(ElementType type) {
     case ElementType::kInt64:
     case ElementType::kFloat64:
       return 8;
+    case ElementType::kVideo:
+      break;
   }
   return 0;
 }

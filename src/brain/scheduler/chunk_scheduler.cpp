@@ -77,6 +77,7 @@ void ChunkScheduler::update_plan(BrainTime now) {
                std::min<Duration>(kPlanIntervalPerRobot * std::ssize(state_.admission.get_robots()),
                                   kMaxLargePlanInterval));
   state_.isolation.extend_quarantines(now, state_.workers);
+  state_.robots.reclaim_picture_memory();
   decoding_.refuse_expired_requests(now);
   dispatcher_.refuse_expired_requests(now);
   dispatcher_.calibrate_if_idle(now);

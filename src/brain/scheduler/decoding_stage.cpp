@@ -23,9 +23,39 @@ void DecodingStage::set_limits(const DecodingLimits& limits) {
   jobs_.resize(limits.decoder_count);
   predicted_batches_.resize(state_.workers.get_worker_count());
   state_.max_batch_bytes = limits.max_batch_bytes;
+  state_.robots.get_picture_memory().max_bytes = jobs_.empty() ? 0 : limits.max_picture_bytes;
 }
 
-void DecodingStage::submit_request(BrainTime now, QueuedRequest& request, RobotEntry& robot) {
+Result<SharedPicture> DecodingStage::find_reference(PlanSequence sequence,
+                                                    const proto::VideoFrame& frame,
+                                                    PictureStore& pictures) {
+  PictureMemory& memory = state_.robots.get_picture_memory();
+  if (memory.max_bytes == 0) {
+    return Error{"the brain does not decode video"};
+  }
+  const PlanSequence reference_sequence{sequence.value - frame.reference_gap()};
+  pictures.release_pictures(PlanSequence{sequence.value - frame.oldest_gap()}, reference_sequence,
+                            memory);
+  SharedPicture reference = pictures.find_picture(reference_sequence);
+  if (!reference && frame.reference_gap() > 0) {
+    return Error{"the brain does not have the frame's reference picture"};
+  }
+  return reference;
+}
+
+void DecodingStage::submit_request(BrainTime now, QueuedRequest& request, RobotEntry& robot,
+                                   const proto::VideoFrame* frame) {
+  std::shared_ptr<FrameDecoding> decoding;
+  if (frame != nullptr) {
+    const Result<SharedPicture> reference =
+        find_reference(request.context.sequence, *frame, robot.pictures);
+    if (!reference) {
+      robot.pictures.release_all_pictures(state_.robots.get_picture_memory());
+      return replies_.send_go_local(now, request.context, proto::GoLocal::REASON_DEADLINE,
+                                    reference.error().message);
+    }
+    decoding = std::make_shared<FrameDecoding>(FrameDecoding{request.context.sequence, *reference});
+  }
   if (jobs_.empty()) {
     return queue_request(now, request.context, robot);
   }
@@ -39,17 +69,17 @@ void DecodingStage::submit_request(BrainTime now, QueuedRequest& request, RobotE
                               " bytes, and the brain's memory limit allows a worker " +
                               std::to_string(limits_.max_batch_bytes)});
   }
-  if (*byte_count == 0) {
+  if (*byte_count == 0 && !decoding) {
     cancel_requests(robot.service.key);
     record_request(now, 0ns, 0);
     return queue_request(now, request.context, robot);
   }
-  request.decoded_bytes = *byte_count;
+  request.decoded_bytes = std::max<std::size_t>(*byte_count, 1);
   const auto [position, is_new] = waiting_positions_.try_emplace(robot.service.key);
   if (is_new) {
     position->second = waiting_requests_.emplace(waiting_requests_.end());
   }
-  *position->second = std::exchange(request, {});
+  *position->second = {std::exchange(request, {}), std::move(decoding)};
   start_jobs(now);
 }
 
@@ -121,8 +151,9 @@ void DecodingStage::start_jobs(BrainTime now) {
     } else {
       job_bytes_ += request->decoded_bytes;
       Job& job = decoder->emplace(Job{std::move(*request), now, is_outlier_job});
-      environment_.start_decoding(decoder - jobs_.begin(),
-                                  {key, std::exchange(job.request.input.tensors, {})});
+      environment_.start_decoding(
+          decoder - jobs_.begin(),
+          {key, std::exchange(job.request.input.tensors, {}), job.request.frame});
     }
     waiting_requests_.erase(request);
     waiting_positions_.erase(key);
@@ -139,6 +170,15 @@ void DecodingStage::handle_completion(BrainTime now, std::size_t decoder_index,
   state_.detect_overdue_batches(now);
   if (RobotEntry* robot = state_.robots.find_robot(context.robot_key)) {
     robot->decoding_time = duration;
+    if (const auto frame = std::exchange(job.request.frame, nullptr)) {
+      PictureMemory& memory = state_.robots.get_picture_memory();
+      if (!tensors) {
+        // The reference may be the cause, so the robot must send a key frame.
+        robot->pictures.release_all_pictures(memory);
+      } else if (frame->picture) {
+        robot->pictures.add_picture(frame->sequence, std::move(frame->picture), memory);
+      }
+    }
     if (!tensors && !job.is_cancelled) {
       refuse_input(now, context, tensors.error());
     } else if (!job.is_cancelled) {

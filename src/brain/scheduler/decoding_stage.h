@@ -20,8 +20,9 @@ class DecodingStage {
   // Call it before the first request.
   void set_limits(const DecodingLimits& limits);
 
-  // `request` is the result of RequestQueue::prepare_request.
-  void submit_request(BrainTime now, QueuedRequest& request, RobotEntry& robot);
+  // `request` is the result of RequestQueue::prepare_request. `frame` is nullptr without video.
+  void submit_request(BrainTime now, QueuedRequest& request, RobotEntry& robot,
+                      const proto::VideoFrame* frame);
   // Discards the robot's requests, which a newer one has overtaken.
   void cancel_requests(RobotKey robot_key);
   void handle_completion(BrainTime now, std::size_t decoder_index, Result<SharedTensors> tensors,
@@ -35,13 +36,21 @@ class DecodingStage {
   [[nodiscard]] const DecodingMeter& get_meter() const { return meter_; }
 
  private:
+  struct WaitingRequest : QueuedRequest {
+    std::shared_ptr<FrameDecoding> frame;
+  };
+
   struct Job {
-    QueuedRequest request;
+    WaitingRequest request;
     BrainTime start_time;
     bool is_outlier = false;  // See is_outlier().
     bool is_cancelled = false;
   };
 
+  // Also releases the pictures that no later frame can refer to. Fails if this process cannot
+  // decode the frame; its replies then make the robot send one that it can.
+  Result<SharedPicture> find_reference(PlanSequence sequence, const proto::VideoFrame& frame,
+                                       PictureStore& pictures);
   [[nodiscard]] bool is_slow(Duration job_time) const;
   // Whether a job is slow, and much slower than other robots' requests.
   [[nodiscard]] bool is_outlier(BrainTime now, Duration job_time) const;
@@ -59,8 +68,8 @@ class DecodingStage {
   BrainEnvironment& environment_;
   DecodingLimits limits_;
   DecodingMeter meter_;
-  std::list<QueuedRequest> waiting_requests_;  // In order of arrival.
-  boost::unordered_flat_map<RobotKey, std::list<QueuedRequest>::iterator> waiting_positions_;
+  std::list<WaitingRequest> waiting_requests_;  // In order of arrival.
+  boost::unordered_flat_map<RobotKey, std::list<WaitingRequest>::iterator> waiting_positions_;
   std::vector<std::optional<Job>> jobs_;  // By decoder.
   std::size_t job_bytes_ = 0;
   // Of the newest request that was not slow.

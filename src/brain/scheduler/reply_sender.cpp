@@ -15,6 +15,13 @@ std::uint32_t to_microseconds(Duration duration) {
   return static_cast<std::uint32_t>(duration / 1us);
 }
 
+// `reply` is a RequestSchedule or a ProbeReply.
+void confirm_picture(RobotTable& robots, const RobotEntry* robot, auto& reply) {
+  if (robots.get_picture_memory().max_bytes > 0) {
+    reply.set_picture_sequence(robot != nullptr ? robot->pictures.get_newest_sequence().value : 0);
+  }
+}
+
 }  // namespace
 
 void ReplySender::update_config(const ClusterConfig& config) {
@@ -76,6 +83,7 @@ void ReplySender::reply_to_probe(BrainTime now, BrainTime arrival_time, const En
                          !is_quarantined && state_.admission.reserve_capacity(now, robot.service));
   reply.set_planned_hold_time_ms(
       static_cast<std::uint32_t>(state_.planner.get_planned_hold_time(robot.service) / 1ms));
+  confirm_picture(state_.robots, &robot, reply);
   reply.set_sent_sequence(robot.plan.get_sent_sequence().value);
   if (const WorkerBatch* batch = state_.workers.find_batch(key);
       state_.queue.contains_robot(key) ||
@@ -146,6 +154,7 @@ void ReplySender::fill_schedule(BrainTime now, const RequestContext& request_con
   schedule.set_trial_count(
       state_.isolation.get_state(now, request_context.robot_key).encode_bits());
   RobotEntry* robot = state_.robots.find_robot(request_context.robot_key);
+  confirm_picture(state_.robots, robot, schedule);
   if (robot == nullptr) {
     return;
   }

@@ -117,8 +117,9 @@ Result<> decode_request(proto::ChunkRequest& request, std::size_t joint_count,
     Tensor& tensor = input.tensors[index];
     RETURN_IF_ERROR(decode_tensor(*request.mutable_tensors(index), tensor));
     // A policy gets tensors by name, so the hash must not depend on their order.
-    output.layout_hash +=
-        boost::hash_value(std::tie(tensor.name, tensor.element_type, tensor.shape));
+    const ElementType element_type =
+        tensor.element_type == ElementType::kVideo ? ElementType::kJpeg : tensor.element_type;
+    output.layout_hash += boost::hash_value(std::tie(tensor.name, element_type, tensor.shape));
   }
   if (!request.has_task()) {
     input.task.reset();

@@ -224,7 +224,7 @@ void RequestIntake::admit_request(BrainTime now, const RequestContext& request_c
     replies_.send_go_local(now, request_context, proto::GoLocal::REASON_DEADLINE,
                            "the policy needs the observation");
   } else {
-    decoding_.submit_request(now, queued, robot);
+    decoding_.submit_request(now, queued, robot, request.has_frame() ? &request.frame() : nullptr);
   }
 }
 

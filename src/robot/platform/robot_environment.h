@@ -2,9 +2,11 @@
 
 #include <string_view>
 
+#include "fleetbrain/identifiers.h"
 #include "fleetbrain/result.h"
 #include "fleetbrain/time.h"
 #include "proto/robot_packet.pb.h"
+#include "protocol/picture.h"
 #include "support/common/datagram.h"
 
 namespace fleetbrain {
@@ -19,6 +21,21 @@ struct SensorFrame {
   RobotTime capture_time = RobotTime::max();  // The default stands for data that does not age.
 };
 
+// How the images of an observation may be encoded.
+struct FrameEncoding {
+  bool is_video = false;    // Otherwise the owner accepts only JPEG.
+  SharedPicture reference;  // nullptr for a key frame.
+  PlanSequence reference_sequence;
+  // An observation that was encoded in another generation must be discarded. One with an older
+  // reference of the same generation stays valid until the next request with a frame.
+  std::uint64_t generation = 0;
+};
+
+struct EncodedFrame {
+  FrameEncoding encoding;  // As used. The encoder may drop the reference.
+  SharedPicture picture;   // nullptr if the observation has no video.
+};
+
 struct UpcomingRequest {
   RobotTime send_time;  // In the past if the request is due; max() if it has no observation.
   std::size_t byte_budget = 0;
@@ -26,6 +43,7 @@ struct UpcomingRequest {
   std::uint64_t attempt_number = 0;
   // The integrator may not have had the time to adapt its observation to that attempt's task.
   bool is_task_pending = false;
+  FrameEncoding encoding;
 };
 
 // The outside world of one RobotCore. Only the session half calls it, and no function may call
@@ -49,6 +67,9 @@ class RobotEnvironment : public DatagramSink {
       google::protobuf::RepeatedPtrField<proto::Tensor>& /*tensors*/) {
     return {};
   }
+  // Describes the video of the newest capture_observation, which follows the encoding of an earlier
+  // prepare_observation. Called at most once for each success.
+  virtual EncodedFrame take_frame() { return {}; }
   // Reads the sensors as capture_observation does, but only to find the age of their data.
   virtual Result<> check_sensors(std::size_t /*byte_budget*/) { return {}; }
   // The oldest data of the newest capture_observation or check_sensors.

@@ -88,10 +88,14 @@ void ChunkSession::handle_timeout(RobotTime now) {
 }
 
 bool ChunkSession::prepare_observation(RobotTime now) {
+  encoder_.get_references().select_owner(context_.leases.get_active_grant()->lease.brain_id);
   const UpcomingRequest request{
       omits_observation() ? RobotTime::max() : cycle_.get_next_request_time(),
-      get_link().get_observation_budget(activity_), scene_version_, attempt_.value,
-      now < task_deadline_ && context_.shared.tick_count < task_tick_count_};
+      get_link().get_observation_budget(activity_),
+      scene_version_,
+      attempt_.value,
+      now < task_deadline_ && context_.shared.tick_count < task_tick_count_,
+      encoder_.get_references().get_encoding()};
   is_observation_ready_ =
       context_.environment.prepare_observation(now, request) || omits_observation();
   return is_observation_ready_;
@@ -309,6 +313,8 @@ bool ChunkSession::accept_schedule(RobotTime now, const PendingRequest& request,
                                    const proto::RequestSchedule& schedule) {
   const ChunkHeader& header = request.header;
   const RobotTime send_time = header.observation_time + 1us * schedule.reply_delay_us();
+  encoder_.get_references().record_reply(now, header.lease.brain_id, header.observation_time,
+                                         schedule);
   if (header.lease.epoch != context_.leases.get_active_epoch() ||
       header.sequence < newest_replied_sequence_ || timing_.is_overtaken(now, send_time)) {
     return false;
@@ -355,6 +361,7 @@ void ChunkSession::handle_invitation(RobotTime now, const proto::Invitation& mes
 
 void ChunkSession::handle_probe_reply(RobotTime now, proto::ProbeReply message) {
   const RobotTime send_time{Duration{message.send_time_ns()}};
+  encoder_.get_references().record_reply(now, BrainId{message.brain_id()}, send_time, message);
   if (message.has_send_time_ns() && timing_.is_overtaken(now, send_time)) {
     return;
   }

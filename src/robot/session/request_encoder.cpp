@@ -46,6 +46,9 @@ Result<> RequestEncoder::encode_request(ChunkHeader& header, const MotionSnapsho
   publisher_.get_policy_state().encode_state(header, request);
   request.clear_tensors();
   RETURN_IF_ERROR(read_sensors(header, byte_budget, turnaround, request));
+  references_.record_frame(
+      header.sequence,
+      request.omits_observation() ? EncodedFrame{} : context_.environment.take_frame(), request);
   const Duration max_delay = scale_duration(header.expiry_time - now, kMaxDelayFraction);
   request.set_delay_ns(std::min(header.start_time - now, max_delay).count());
   request.set_max_delay_ns(max_delay.count());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "robot/session/chunk_publisher.h"
+#include "robot/session/reference_selector.h"
 #include "robot/session/session_context.h"
 
 namespace fleetbrain {
@@ -15,6 +16,7 @@ class RequestEncoder {
   Result<> encode_request(ChunkHeader& header, const MotionSnapshot& snapshot,
                           std::size_t byte_budget, Duration turnaround,
                           proto::ChunkRequest& request);
+  ReferenceSelector& get_references() { return references_; }
 
  private:
   Result<> read_sensors(ChunkHeader& header, std::size_t byte_budget, Duration turnaround,
@@ -24,6 +26,7 @@ class RequestEncoder {
 
   SessionContext context_;
   ChunkPublisher& publisher_;
+  ReferenceSelector references_;
   std::uint64_t joint_fingerprint_;
   RobotTime next_sensor_check_time_ = RobotTime::min();
 };
