@@ -432,13 +432,14 @@ paths:
       summary: Record a robot, or allow a disabled one again
       x-role: admin
       parameters: [{$ref: "#/components/parameters/reason"}]
-      requestBody: &access_body
+      requestBody:
         content:
           application/json:
             schema:
               type: object
               properties:
                 key_generation: {type: integer, minimum: 0, description: The expected generation}
+                pool: {type: string, description: The pool that its credentials name from now on}
       responses: &access_responses
         "200": *robot_response
         "409": {$ref: "#/components/responses/Conflict"}
@@ -453,7 +454,13 @@ paths:
       summary: Revoke a robot's key, its grants and its unstarted task
       x-role: admin
       parameters: [{$ref: "#/components/parameters/reason"}]
-      requestBody: *access_body
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                key_generation: {type: integer, minimum: 0, description: The expected generation}
       responses: *access_responses
 
   /v1/sites/{site}/robots/{robot}/release:
@@ -1061,11 +1068,13 @@ components:
       type: object
       required: [id, state, robots, site_robots, active_robots, shed_robots, demand_hz, capacity_hz,
                  load, rate_hz, idle_rate_hz, hold_time_p99_ms, idle_robots, held_robots,
-                 max_rate_hz, required_horizon_ms, zone, joined]
+                 max_rate_hz, required_horizon_ms, zone, joined, pool, model_version]
       properties:
         id: {type: integer}
         state: {enum: [serving, not_ready, draining, lost]}
         zone: {type: string, description: Empty for the default zone}
+        pool: {type: string}
+        model_version: {type: [string, "null"]}
         joined: {type: boolean, description: True if no configuration file lists the brain}
         robots: {$ref: "#/components/schemas/Count"}
         site_robots: {$ref: "#/components/schemas/Count"}
@@ -1117,17 +1126,31 @@ components:
                  unassignable_tasks, unassignable,
                  unreported_robots, robots, demand_hz, rate_hz, idle_rate_hz, access_points, brains,
                  history, hold, max_permit_duration_s, quarantined_robots, last_backup_at, hours,
-                 zones]
+                 zones, pools]
       properties:
-        zones:
+        pools:
           type: array
-          description: The zones that the site may use, its home zone first and then by round trip
+          description: The default pool first
           items:
             type: object
-            required: [name, home, brains, desired_brains, capacity_hz, demand_hz, site_robots,
+            required: [name, brains, capacity_hz, demand_hz, queued_tasks, robots]
+            properties:
+              name: {type: string}
+              brains: {$ref: "#/components/schemas/Count"}
+              capacity_hz: {type: number}
+              demand_hz: {type: number, description: Of all sites}
+              queued_tasks: {type: integer, description: Shared tasks with the pool's label}
+              robots: {$ref: "#/components/schemas/ModeCounts"}
+        zones:
+          type: array
+          description: For each pool, the zones that the site may use, its home zone first and then by round trip
+          items:
+            type: object
+            required: [name, pool, home, brains, desired_brains, capacity_hz, demand_hz, site_robots,
                        site_demand_hz, round_trip_ms]
             properties:
               name: {type: string}
+              pool: {type: string}
               home: {type: boolean}
               brains: {$ref: "#/components/schemas/Count"}
               desired_brains:
@@ -1242,7 +1265,7 @@ components:
                  task_id, failed_grasps, suspended, sync_age_ms, turnaround_ms, simulated,
                  offline_since, doubt_task_id,
                  sdk_version, trial_task_in_ms, quarantined, quarantine_cause,
-                 quarantine_ends_in_ms, secret_number]
+                 quarantine_ends_in_ms, secret_number, pool, enrolled_pool, model_version]
       properties:
         id: {$ref: "#/components/schemas/RobotNumber"}
         mode: {enum: [unknown, cloud, starting, no_reply, refused, offline, disabled]}
@@ -1251,6 +1274,9 @@ components:
         labels: {$ref: "#/components/schemas/Labels"}
         simulated: {type: boolean, description: Its last boot was that of a simulated arm}
         sdk_version: {type: [string, "null"]}
+        pool: {type: string, description: "That of its last boot, or before that, of its enrollment"}
+        enrolled_pool: {type: string, description: That of its newest credentials}
+        model_version: {type: [string, "null"], description: That of its owner}
         boot_count: {$ref: "#/components/schemas/Count"}
         key_generation: {$ref: "#/components/schemas/Count"}
         secret_number: {type: integer, description: The cluster secret of its last boot}
@@ -1323,10 +1349,13 @@ components:
       required: [id, version, digests, uptime_s, ready, draining, stopping, detail, robots,
                  shed_robots, active_robots, demand_hz, capacity_hz, load, rate_hz, idle_rate_hz,
                  hold_time_p99_ms, chunks, replicas, idle_robots, held_robots, max_rate_hz,
-                 required_horizon_ms, held_chunks, workers, usable_workers, connected_members]
+                 required_horizon_ms, held_chunks, workers, usable_workers, connected_members, pool,
+                 model_version]
       properties:
         id: {type: integer}
         version: {type: string}
+        pool: {type: string}
+        model_version: {type: [string, "null"]}
         digests:
           description: A digest of each loaded file, by name, and of the token names. `config reload` compares them.
           type: object

@@ -139,6 +139,8 @@ export function renderRobot(robot, readTime) {
       ["Offline since", robot.mode === "offline" ? offlineTime : null],
       ["Task", createRobotTasks(robot)],
       ["Access point", robot.access_point || "unknown"],
+      ["Pool", robot.pool === "default" ? null : robot.pool ?? null],
+      ["Model", robot.model_version ?? null],
       ["Labels", robot.labels.join(" ")],
       ["Owner", formatLease(robot.owner)],
       ["Standby", formatLease(robot.standby)],

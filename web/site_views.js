@@ -125,7 +125,8 @@ function createBrainRow(brain) {
   /** @type {(count: number, rate: number) => string} */
   const formatService = (count, rate) => count > 0 ? `${count} at ${formatRate(rate)}\xa0Hz` : "0";
   return [
-    String(brain.id),
+    [brain.id, brain.pool === "default" ? null : brain.pool, brain.model_version]
+      .filter((part) => part !== null && part !== undefined).join(" "),
     createLabel(BRAIN_TONES[condition], condition),
     ...condition === "lost" ? ["-", "-", "-", "-"] : [
       brain.load === null ? "-" : `${Math.round(100 * brain.load)}%`,
@@ -145,12 +146,25 @@ function describePolicyLimit({ required_horizon_ms: horizon, max_rate_hz: maxRat
   return maxRate ? [`The policy's call time limits the rate to ${formatRate(maxRate)} Hz.`] : [];
 }
 
+/** @param {SiteStatus} status A cluster with only the default pool gets no table. */
+function renderPools({ pools = [] }) {
+  return pools.length < 2 ? [] : [createTable(
+    ["Pool", "Brains", "Cloud arms", "Local arms", "Queued", "Demand", "Capacity"],
+    pools.map(({ name, brains, robots, ...pool }) => [
+      name, formatNumber(brains), formatNumber(robots.cloud),
+      formatNumber(robots.starting + robots.no_reply + robots.refused + robots.offline),
+      formatNumber(pool.queued_tasks), `${formatNumber(Math.round(pool.demand_hz))} Hz`,
+      `${formatNumber(Math.round(pool.capacity_hz))} Hz`,
+    ]))];
+}
+
 /** @param {SiteStatus} status A site with only its home zone gets no table. */
-function renderZones({ zones = [] }) {
-  return zones.length < 2 ? [] : [createTable(
+function renderZones({ zones = [], pools = [] }) {
+  return zones.every((zone) => zone.home) ? [] : [createTable(
     ["Zone", "Brains", "Desired", "Arms", "Demand", "Capacity", "Round trip"],
     zones.map((zone) => [
-      `${zone.name || "default"}${zone.home ? " (home)" : ""}`, formatNumber(zone.brains),
+      `${zone.name || "default"}${zone.home ? " (home)" : ""}` +
+        (pools.length > 1 ? `, pool ${zone.pool}` : ""), formatNumber(zone.brains),
       zone.desired_brains.toFixed(1), formatNumber(zone.site_robots),
       `${formatNumber(Math.round(zone.demand_hz))} Hz`,
       `${formatNumber(Math.round(zone.capacity_hz))} Hz`,
@@ -177,6 +191,7 @@ export function renderBrains(status) {
     .flatMap(describePolicyLimit).slice(0, 1).map((text) => createNote(text));
   return [
     createRow(legend),
+    ...renderPools(status),
     ...renderZones(status),
     ...createExpandableTable("brains", ["Brain", "State", "Load", "Working", "Idle", "Shed"], rows),
     createNote(`Demand ${formatNumber(Math.round(status.demand_hz))} Hz.`,

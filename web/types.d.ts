@@ -13,6 +13,8 @@ interface Lease { brain: number; epoch: string }
 
 interface Brain {
   id: number;
+  pool?: string;
+  model_version?: string | null;
   state: "serving" | "not_ready" | "draining" | "lost";
   robots: number;
   active_robots: number;
@@ -59,7 +61,12 @@ interface SiteStatus {
   quarantined_robots: number;
   suspended_robots: number;
   robots: ModeCounts;
+  pools?: {
+    name: string; brains: number; demand_hz: number; capacity_hz: number; queued_tasks: number;
+    robots: ModeCounts;
+  }[];
   zones?: {
+    pool?: string;
     name: string; home: boolean; brains: number; desired_brains: number; site_robots: number;
     demand_hz: number; capacity_hz: number; round_trip_ms: number | null;
   }[];
@@ -162,6 +169,8 @@ interface Robot {
   doubt_task_id: string | null;
   offline_since: string | null;
   labels: string[];
+  pool?: string;
+  model_version?: string | null;
   failed_grasps: number;
   suspended: boolean;
   trial_task_in_ms: number | null;

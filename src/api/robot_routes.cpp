@@ -7,6 +7,7 @@
 #include "api/robot_names.h"
 #include "api/routes.h"
 #include "api/task_json.h"
+#include "config/pools.h"
 #include "ledger/leader/fleet_monitor.h"
 #include "ledger/state/responses.h"
 #include "support/common/check.h"
@@ -68,6 +69,16 @@ std::string_view get_local_reason(const auto& state) {
 }
 
 std::string describe_local_reason(const proto::RobotStatus& robot) {
+  if (robot.is_pool_unknown() && robot.mode() != ROBOT_MODE_CLOUD) {
+    return fmt::format("its pool {} is not in the configuration", robot.pool());
+  }
+  if (robot.mode() == ROBOT_MODE_STARTING && robot.owner().epoch() == 0 && !robot.pool().empty()) {
+    return fmt::format("no brain of its pool {} can serve it", robot.pool());
+  }
+  if (robot.is_layout_excluded()) {
+    return "its tensors differ in name, type or shape from those of its brain's other robots, and "
+           "the brain has no time for both; give these robots a pool of their own";
+  }
   std::string reason(get_local_reason(robot));
   if (robot.has_quarantine() && robot.go_local_reason() == proto::GoLocal::REASON_QUARANTINED) {
     reason += " (next trial in " +
@@ -96,6 +107,9 @@ void write_robot_fields(JsonWriter& writer, const proto::RobotStatus& robot) {
       .add_string("access_point", robot.access_point())
       .add_boolean("simulated", robot.is_simulated())
       .add_string_or_null("sdk_version", robot.sdk_version())
+      .add_string("pool", format_pool_name(robot.pool()))
+      .add_string("enrolled_pool", format_pool_name(robot.enrolled_pool()))
+      .add_string_or_null("model_version", robot.model_version())
       .add_number("boot_count", robot.boot_count())
       .add_number("key_generation", robot.key_generation())
       .add_number("secret_number", robot.secret_number());
@@ -200,13 +214,24 @@ Result<> call_with_robot(ApiHandler& api, const RouteRequest& request, HttpCallb
   return {};
 }
 
-Result<std::optional<std::int64_t>> read_expected_key_generation(const RouteRequest& request) {
+// Returns the expected key generation, and sets the pool of `access` if the body has one.
+Result<std::optional<std::int64_t>> read_access_body(const ClusterConfig& config,
+                                                     const RouteRequest& request,
+                                                     proto::RobotAccessRequest& access) {
   if (request.http.body.empty()) {
     return std::optional<std::int64_t>();
   }
   const Result<nlohmann::json> body = parse_json_body(request.http.body);
   RETURN_IF_ERROR(body);
-  RETURN_IF_ERROR(check_fields(*body, {}, {"key_generation"}));
+  RETURN_IF_ERROR(access.is_disabled() ? check_fields(*body, {}, {"key_generation"})
+                                       : check_fields(*body, {}, {"key_generation", "pool"}));
+  if (const auto field = body->find("pool"); field != body->end() && !field->is_null()) {
+    const Result<std::string> pool = field->is_string()
+                                         ? resolve_pool_name(config, field->get<std::string>())
+                                         : Error{"pool must be a string"};
+    RETURN_IF_ERROR(pool);
+    access.set_pool(*pool);
+  }
   return read_integer_field(*body, {}, "key_generation", 0,
                             std::numeric_limits<std::uint32_t>::max());
 }
@@ -217,13 +242,14 @@ template <bool IsDisabled>
 Result<> set_robot_access(ApiHandler& api, const RouteRequest& request, HttpCallback callback) {
   const auto robot_id = read_integer_parameter(request, "robot", 0, kMaxRobotId);
   RETURN_IF_ERROR(robot_id);
-  const auto expected_generation = read_expected_key_generation(request);
-  RETURN_IF_ERROR(expected_generation);
   proto::LedgerRequest read = make_site_request(request);
   read.mutable_get_robot()->set_robot_id(**robot_id);
   proto::LedgerRequest write = make_site_request(request);
   write.mutable_set_robot_access()->set_robot_id(**robot_id);
   write.mutable_set_robot_access()->set_is_disabled(IsDisabled);
+  const auto expected_generation =
+      read_access_body(api.get_config(), request, *write.mutable_set_robot_access());
+  RETURN_IF_ERROR(expected_generation);
   api.get_ledger().submit_request(
       request.now, std::move(read), kLedgerTimeout,
       [&api, expected_generation = *expected_generation, write = std::move(write),

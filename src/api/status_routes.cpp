@@ -41,6 +41,8 @@ void write_brain(JsonWriter& writer, const proto::BrainSummary& brain) {
       .add_number("id", report.brain_id())
       .add_string("state", get_brain_state(brain))
       .add_string("zone", brain.zone())
+      .add_string("pool", format_pool_name(report.pool()))
+      .add_string_or_null("model_version", report.model_version())
       .add_boolean("joined", report.has_announcement())
       .add_number("robots", report.robot_count())
       .add_number("site_robots", report.site_robot_count())
@@ -64,6 +66,7 @@ void write_brain(JsonWriter& writer, const proto::BrainSummary& brain) {
 void write_zone(JsonWriter& writer, const proto::ZoneStatus& zone) {
   writer.begin_object()
       .add_string("name", zone.name())
+      .add_string("pool", format_pool_name(zone.pool()))
       .add_boolean("home", zone.is_home())
       .add_number("brains", zone.brain_count())
       .add_number("desired_brains", zone.desired_brain_count())
@@ -73,6 +76,26 @@ void write_zone(JsonWriter& writer, const proto::ZoneStatus& zone) {
       .add_number("site_demand_hz", zone.site_demand_hz())
       .add_number_or_null("round_trip_ms", zone.round_trip_us() > 0, zone.round_trip_us() / 1e3)
       .end_object();
+}
+
+void write_pool(JsonWriter& writer, const proto::SiteStatus& status,
+                const proto::PoolStatus& pool) {
+  proto::ZoneStatus total;
+  for (const proto::ZoneStatus& zone : status.zones()) {
+    if (zone.pool() == pool.name()) {
+      total.set_brain_count(total.brain_count() + zone.brain_count());
+      total.set_capacity_hz(total.capacity_hz() + zone.capacity_hz());
+      total.set_demand_hz(total.demand_hz() + zone.demand_hz());
+    }
+  }
+  writer.begin_object()
+      .add_string("name", format_pool_name(pool.name()))
+      .add_number("brains", total.brain_count())
+      .add_number("capacity_hz", total.capacity_hz())
+      .add_number("demand_hz", total.demand_hz())
+      .add_number("queued_tasks", pool.queued_task_count());
+  write_counts(writer, "robots", kRobotModeNames, pool.robot_counts());
+  writer.end_object();
 }
 
 // The mean over the site's active or idle robots, or null without any. Each brain's robots are
@@ -206,6 +229,10 @@ HttpResponse render_status(const std::string& site_name, double nominal_rate_hz,
   writer.end_array().begin_array("zones");
   for (const proto::ZoneStatus& zone : status.zones()) {
     write_zone(writer, zone);
+  }
+  writer.end_array().begin_array("pools");
+  for (const proto::PoolStatus& pool : status.pools()) {
+    write_pool(writer, status, pool);
   }
   writer.end_array().begin_array("hours");
   for (const proto::HourCounts& hour : status.hours()) {

@@ -1,6 +1,7 @@
 #include "api/request_input.h"
 #include "api/routes.h"
 #include "api/task_json.h"
+#include "config/pools.h"
 #include "ledger/state/responses.h"
 #include "ledger/state/task_submission.h"
 #include "ledger/state/task_table.h"
@@ -36,11 +37,29 @@ HttpResponse render_submit_results(const std::vector<std::string>& task_ids,
   return make_json_response(200, writer.end_array().end_object().finish_text());
 }
 
+// Without named pools, such a label is an ordinary one.
+Result<> check_pool_label(const ClusterConfig& config, const proto::Task& task) {
+  if (!config.has_named_pools()) {
+    return {};
+  }
+  const std::vector<std::string_view> names = list_labelled_pools(task.labels());
+  if (names.size() > 1) {
+    return Error{fmt::format("task id={}: its labels name {} pools, and a robot has one", task.id(),
+                             names.size())};
+  }
+  if (const auto pool = resolve_pool_name(config, names.empty() ? kDefaultPoolName : names[0]);
+      !pool) {
+    return Error{fmt::format("task id={}: {}", task.id(), pool.error().message)};
+  }
+  return {};
+}
+
 Result<> submit_tasks(ApiHandler& api, const RouteRequest& request, HttpCallback callback) {
   Result<Submission> submission = parse_submission(request.http.body);
   RETURN_IF_ERROR(submission);
   std::vector<std::string> task_ids;
   for (const proto::Task& task : submission->request.tasks()) {
+    RETURN_IF_ERROR(check_pool_label(api.get_config(), task));
     task_ids.push_back(task.id());
   }
   proto::LedgerRequest call = make_site_request(request);

@@ -23,7 +23,7 @@ class BrainCore::Implementation {
       : channels(cluster_secrets, random_seed, environment),
         isolation(environment, SecureRandom(random_seed).draw_integer()),
         scheduler(now, config, brain_id, cluster_secrets, channels, robots, isolation, environment),
-        ledger_link(brain_id, channels, robots, isolation, environment),
+        ledger_link(brain_id, channels, isolation, environment),
         horizon(config.control.horizon),
         next_report_time(now),
         next_sweep_time(now),

@@ -49,9 +49,8 @@ struct BrainStatus {
   double capacity_error = 0;      // Relative standard error of capacity_hz.
   double proven_capacity_hz = 0;  // See LoadReport.
   bool is_batch_size_growing = false;
-  bool is_changing_layouts = false;  // See LoadReport.
-  double demand_hz = 0;              // See LoadReport.
-  double load = 0;                   // demand_hz over capacity_hz.
+  double demand_hz = 0;  // See LoadReport.
+  double load = 0;       // demand_hz over capacity_hz.
   proto::Degradation degradation = proto::DEGRADATION_NONE;
   // The announced request rates of active and of idle robots, and their lower bounds.
   double rate_hz = 0;

@@ -100,15 +100,6 @@ struct LayoutState {
   bool is_excluded = false;              // It is shed because its layout's batches do not fit.
   std::optional<std::size_t> task_hash;  // The layout_hash of its newest request with a task.
   std::optional<BrainTime> fit_time;     // Since when its excluded layout would fit.
-  // The interval in which its ledger lists it in waiting_robot_ids.
-  BrainTime wait_start_time;
-  BrainTime wait_end_time = BrainTime::min();
-  BrainTime turn_end_time = BrainTime::min();  // Of the turn that ended its newest wait.
-
-  void record_waiting_task(BrainTime now, Duration lifetime) {
-    wait_start_time = now < wait_end_time ? wait_start_time : now;
-    wait_end_time = now + lifetime;
-  }
 };
 
 // A robot's allocation of a brain's capacity, which Admission decides.

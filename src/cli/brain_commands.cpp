@@ -53,6 +53,7 @@ Result<> run_brain(const GlobalOptions& options, RunArguments arguments) {
   if (!arguments.join.hosts.empty()) {
     JoinOptions& join = brain.join.emplace(arguments.join);
     RETURN_IF_ERROR(join.zone.empty() ? Result<>() : validate_name(join.zone));
+    RETURN_IF_ERROR(validate_name(join.pool));
     RETURN_IF_ERROR(
         resolve_announced_address(arguments.announced_robot_address, join.robot_endpoint));
     RETURN_IF_ERROR(
@@ -124,6 +125,7 @@ void add_join_options(CLI::App& brain, RunArguments& arguments) {
           ->allow_extra_args(false)
           ->excludes("--data-directory");
   brain.add_option("--zone", join.zone, "The zone of a joining brain")->needs(hosts);
+  brain.add_option("--pool", join.pool, "Its pool [default]")->needs(hosts);
   brain.add_option("--rack", join.rack, "Its rack [0]")
       ->check(CLI::Range(0U, kMaxListedId))
       ->needs(hosts);

@@ -16,7 +16,8 @@ Json make_row(const BrainConfig& brain, const Result<Json>& status) {
       {"rack", brain.rack},
       {"api", brain.api_endpoint == Endpoint{} ? brain.api_name
                                                : format_origin(make_origin(brain.api_endpoint))},
-      {"state", "down"}};
+      {"state", "down"},
+      {"pool", format_pool_name(brain.pool)}};
   if (!status) {
     row["detail"] = status.error().message;
     return row;

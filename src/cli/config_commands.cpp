@@ -16,11 +16,15 @@ namespace {
 
 std::vector<std::string> collect_warnings(const ClusterConfig& cluster) {
   std::vector<std::string> warnings;
-  if (const ControlConfig& control = cluster.control;
-      to_seconds(control.horizon) * control.rate_hz < 2) {
-    warnings.push_back(fmt::format(
-        "horizon_ms={} is less than two periods of rate_hz={}, so one lost chunk can stop an arm",
-        to_milliseconds(control.horizon), control.rate_hz));
+  for (const std::string& pool : cluster.list_pool_names()) {
+    if (const ControlConfig control = cluster.get_pool(pool).control;
+        to_seconds(control.horizon) * control.rate_hz < 2) {
+      warnings.push_back(
+          fmt::format("{}horizon_ms={} is less than two periods of rate_hz={}, so one lost chunk "
+                      "can stop an arm",
+                      pool.empty() ? "" : "pool " + pool + ": ", to_milliseconds(control.horizon),
+                      control.rate_hz));
+    }
   }
   const ResolvedNames resolved_names = get_resolved_names(cluster);
   for (const std::string& name : list_brain_names(cluster)) {

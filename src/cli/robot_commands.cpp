@@ -7,6 +7,7 @@
 #include "cli/command.h"
 #include "cli/robot_query.h"
 #include "config/cluster_secret_file.h"
+#include "config/pools.h"
 #include "config/secrets.h"
 #include "ledger/placement/seed_brains.h"
 #include "ledger/recovery/site_records.h"
@@ -28,6 +29,7 @@ struct RobotArguments {
   std::string output_directory = ".";
   std::string mode;
   std::string access_point;
+  std::optional<std::string> pool;
 
   [[nodiscard]] std::string get_robot_path(std::uint64_t robot_id) const {
     return fmt::format("{}/robots/{}", get_site_path(site), robot_id);
@@ -46,19 +48,21 @@ struct Enrollment {
 // Posts `action` with the current key generation, so that a delayed copy cannot undo a later
 // request. Returns the robot's status. With `keeps_disabled`, a disabled robot needs no request.
 Result<Json> change_robot_access(ApiClient& client, const std::string& path,
-                                 std::string_view action, bool keeps_disabled) {
+                                 std::string_view action, bool keeps_disabled,
+                                 Json body = Json::object()) {
   auto robot = client.get_json(path);
   if (robot ? keeps_disabled && robot->at("mode") == "disabled" : robot.error().code != 404) {
     return robot;
   }
-  return client.post_json(fmt::format("{}/{}", path, action),
-                          {{"key_generation", robot ? robot->at("key_generation") : Json(0)}});
+  body["key_generation"] = robot ? robot->at("key_generation") : Json(0);
+  return client.post_json(fmt::format("{}/{}", path, action), body);
 }
 
 Result<Json> enroll_robot(const Enrollment& enrollment, ApiClient& client, std::uint32_t robot_id) {
   const RobotArguments& arguments = enrollment.arguments;
-  const auto robot = change_robot_access(client, arguments.get_robot_path(robot_id), "enroll",
-                                         enrollment.keeps_disabled);
+  const auto robot = change_robot_access(
+      client, arguments.get_robot_path(robot_id), "enroll", enrollment.keeps_disabled,
+      arguments.pool ? Json({{"pool", *arguments.pool}}) : Json::object());
   RETURN_IF_ERROR(robot);
   if (robot->at("mode") == "disabled") {
     print_diagnostic("Robot {1} stays disabled. `robot enroll {0} {1}` issues it a new key.\n",
@@ -82,6 +86,12 @@ Result<Json> enroll_robot(const Enrollment& enrollment, ApiClient& client, std::
   }
   identity.key_generation += enrollment.cluster_secret.number * kKeyGenerationsPerSecret;
   RobotCredentials credentials{identity, derive_robot_key(enrollment.cluster_secret.key, identity)};
+  const std::string pool = robot->value("enrolled_pool", format_pool_name(""));
+  if (pool != arguments.pool.value_or(pool)) {
+    return Error{fmt::format("site {} has not stored the pool of robot {}; upgrade its replicas",
+                             arguments.site, robot_id)};
+  }
+  credentials.pool = pool == kDefaultPoolName ? "" : pool;
   // With the IP addresses too, a robot can start while it has no resolver.
   for (const BrainConfig* brain :
        choose_seed_brains(enrollment.cluster, identity.site_id, identity.robot_id)) {
@@ -95,8 +105,10 @@ Result<Json> enroll_robot(const Enrollment& enrollment, ApiClient& client, std::
   const std::string path =
       fmt::format("{}/{}-{}.toml", arguments.output_directory, arguments.site, robot_id);
   RETURN_IF_ERROR(replace_file(path, format_robot_credentials(credentials), 0600));
-  return Json(
-      {{"id", robot_id}, {"key_generation", identity.key_generation}, {"credentials", path}});
+  return Json({{"id", robot_id},
+               {"key_generation", identity.key_generation},
+               {"pool", pool},
+               {"credentials", path}});
 }
 
 // Fails if the brains' digests of cluster.key do not show that they accept `secrets.active`.
@@ -136,6 +148,8 @@ Result<> run_enroll(const GlobalOptions& options, const RobotArguments& argument
   RETURN_IF_ERROR(config);
   const auto site = find_site(*config, arguments.site);
   RETURN_IF_ERROR(site);
+  RETURN_IF_ERROR(
+      resolve_pool_name(config->cluster, arguments.pool.value_or(format_pool_name(""))));
   const auto secrets = load_cluster_secrets(config->get_secrets_directory());
   RETURN_IF_ERROR(secrets);
   const std::size_t robot_count = std::size_t{range->second} - range->first + 1;
@@ -176,7 +190,7 @@ Result<> run_enroll(const GlobalOptions& options, const RobotArguments& argument
       rows.push_back(*row);
     }
   }
-  print_rows(options, rows, {"id", "key_generation", "credentials"});
+  print_rows(options, rows, {"id", "key_generation", "pool", "credentials"});
   return {};
 }
 
@@ -278,6 +292,7 @@ void add_robot_commands(CLI::App& app, const GlobalOptions& options) {
                   "A robot's number, or FIRST-LAST, which skips disabled robots")
       ->required();
   enroll.add_option("--output-directory", arguments.output_directory, "Gets SITE-NUMBER.toml [.]");
+  enroll.add_option("--pool", arguments.pool, "Their pool [each robot's last one, or default]");
 
   CLI::App& list = group.add_command("list", "List a site's robots", run_list);
   list.add_option(

@@ -30,7 +30,7 @@ Json list_policy_warnings(const Json& brains) {
   return warnings;
 }
 
-Json summarize_pool(const Json& brains) {
+Json summarize_brains(const Json& brains) {
   Json states = {{"ready", 0}, {"unready", 0}, {"draining", 0}, {"down", 0}};
   int active_count = 0;
   int idle_count = 0;
@@ -130,6 +130,7 @@ Json query_site(GlobalOptions options, const ConfigFile& config, Json row, const
   row["unreported"] = status->value("unreported_robots", 0);
   row["unassignable"] = status->value("unassignable", Json::array());
   row["zones"] = status->value("zones", Json::array());
+  row["pools"] = status->value("pools", Json::array());
   row["hold"] = status->value("hold", Json());
   row["congested_aps"] =
       std::ranges::count_if(status->at("access_points"), [](const Json& access_point) {
@@ -161,13 +162,33 @@ void print_unassignable_tasks(const Json& site) {
   }
 }
 
+// A cluster with only the default pool has no row.
+void print_pools(const Json& sites) {
+  Json rows = Json::array();
+  for (const Json& site : sites) {
+    const Json pools = site.value("pools", Json::array());
+    for (Json pool : pools.size() > 1 ? pools : Json::array()) {
+      pool.update(Json(pool.at("robots")));
+      pool["site"] = site.at("site");
+      pool["pool"] = pool.at("name");
+      rows.push_back(std::move(pool));
+    }
+  }
+  if (!rows.empty()) {
+    fmt::print("\n");
+    print_table(rows, {"site", "pool", "brains", "cloud", "starting", "no_reply", "refused",
+                       "offline", "queued_tasks", "demand_hz", "capacity_hz"});
+  }
+}
+
 // A site with only the default zone has no row.
 void print_zones(const Json& sites) {
   Json rows = Json::array();
   for (const Json& site : sites) {
     const Json zones = site.value("zones", Json::array());
     for (Json zone : zones) {
-      if (zones.size() > 1 || !zone.at("name").get<std::string>().empty()) {
+      if (zones.size() > std::max<std::size_t>(site.at("pools").size(), 1) ||
+          !zone.at("name").get<std::string>().empty()) {
         zone["site"] = site.at("site");
         zone["zone"] = zone.at("name");
         rows.push_back(std::move(zone));
@@ -176,7 +197,7 @@ void print_zones(const Json& sites) {
   }
   if (!rows.empty()) {
     fmt::print("\n");
-    print_table(rows, {"site", "zone", "home", "brains", "desired_brains", "site_robots",
+    print_table(rows, {"site", "zone", "pool", "home", "brains", "desired_brains", "site_robots",
                        "demand_hz", "capacity_hz", "round_trip_ms"});
   }
 }
@@ -192,7 +213,7 @@ Result<> run_status(const GlobalOptions& options) {
       return query_site(options, *config, summarize_ledger(site, *brains), *brains);
     }));
   }
-  Json status = summarize_pool(*brains);
+  Json status = summarize_brains(*brains);
   Json& sites = status["sites"] = Json::array();
   for (std::future<Json>& query : queries) {
     sites.push_back(query.get());
@@ -218,6 +239,7 @@ Result<> run_status(const GlobalOptions& options) {
                         "offline",   "suspended", "unreported",   "queued",        "retrying",
                         "started",   "in_doubt",  "picked",       "failed",        "alarms",
                         "demand_hz", "rate_hz",   "idle_rate_hz", "congested_aps", "detail"});
+    print_pools(sites);
     print_zones(sites);
     std::ranges::for_each(sites, print_hold);
     for (const Json& warning : status["warnings"]) {
@@ -237,7 +259,7 @@ Result<> run_status(const GlobalOptions& options) {
 }  // namespace
 
 void add_status_command(CLI::App& app, const GlobalOptions& options) {
-  set_action(*app.add_subcommand("status", "Summarize the pool and each site"),
+  set_action(*app.add_subcommand("status", "Summarize the brains and each site"),
              [&options] { return run_status(options); });
 }
 

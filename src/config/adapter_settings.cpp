@@ -198,9 +198,8 @@ std::filesystem::path read_optional_path(const TomlTable& table, std::string_vie
   return path.empty() ? std::filesystem::path() : directory / path;
 }
 
-OpenpiSettings read_openpi(const TomlTable& root, const std::filesystem::path& directory,
-                           const ClusterConfig& cluster) {
-  const TomlTable policy = root.get_table("policy");
+OpenpiSettings read_openpi(const TomlTable& root, const TomlTable& policy,
+                           const std::filesystem::path& directory, const ClusterConfig& cluster) {
   const TomlTable table = policy.get_table("openpi");
   if (cluster.policy.joints.empty()) {
     policy.report_error("joints", R"(required for kind = "openpi")");
@@ -220,7 +219,8 @@ OpenpiSettings read_openpi(const TomlTable& root, const std::filesystem::path& d
   settings.joining_servers = read_servers(table, "joining_servers");
   for (const TomlTable& brain_table : root.get_tables("brains")) {
     const BrainId id{brain_table.get_integer("id", 0U, 0, UINT32_MAX)};
-    if (const BrainConfig* brain = cluster.find_brain(id)) {
+    if (const BrainConfig* brain = cluster.find_brain(id);
+        brain != nullptr && brain->pool == cluster.pool_name) {
       const auto& servers = settings.servers[id] = read_servers(brain_table, "openpi_servers");
       if (servers.size() != brain->worker_count) {
         brain_table.report_error("openpi_servers",
@@ -234,9 +234,9 @@ OpenpiSettings read_openpi(const TomlTable& root, const std::filesystem::path& d
 
 }  // namespace
 
-AdapterSettings read_adapter_settings(const TomlTable& root, const std::filesystem::path& directory,
+AdapterSettings read_adapter_settings(const TomlTable& root, const TomlTable& policy,
+                                      const std::filesystem::path& directory,
                                       ClusterConfig& cluster) {
-  const TomlTable policy = root.get_table("policy");
   AdapterSettings settings{
       policy.get_keyword("kind", PolicyKind::kSimulated, {"simulated", "python", "openpi"})};
   for (const auto& [kind, name] :
@@ -249,7 +249,7 @@ AdapterSettings read_adapter_settings(const TomlTable& root, const std::filesyst
   if (settings.kind == PolicyKind::kPython) {
     settings.python = read_python(policy.get_table("python"));
   } else if (settings.kind == PolicyKind::kOpenpi) {
-    settings.openpi = read_openpi(root, directory, cluster);
+    settings.openpi = read_openpi(root, policy, directory, cluster);
     // The protocol has no batches, so a larger one would only hold back its first results.
     cluster.policy.max_batch = 1;
     cluster.policy.idle_mode = IdleMode::kHold;

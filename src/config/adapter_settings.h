@@ -87,10 +87,11 @@ struct AdapterSettings {
   bool operator==(const AdapterSettings&) const = default;
 };
 
-// Reads policy.kind, policy.idle, [policy.python], [policy.openpi] and each brain's openpi_servers.
-// Requires the rest of `cluster`, and sets its idle_mode, and its max_batch to 1 for openpi. Paths
-// are relative to `directory`.
-AdapterSettings read_adapter_settings(const TomlTable& root, const std::filesystem::path& directory,
+// Reads kind, idle, [python] and [openpi] from `policy`, the table of the pool that `cluster` has
+// selected, and the openpi_servers of that pool's brains. Requires the rest of `cluster`, and sets
+// its idle_mode, and its max_batch to 1 for openpi. Paths are relative to `directory`.
+AdapterSettings read_adapter_settings(const TomlTable& root, const TomlTable& policy,
+                                      const std::filesystem::path& directory,
                                       ClusterConfig& cluster);
 
 }  // namespace fleetbrain

@@ -36,6 +36,7 @@ struct BrainConfig {
   std::vector<Endpoint> api_candidates;
   std::string zone;  // Empty for the default zone. A rack's number is local to its zone.
   bool listens_on_all_addresses = false;  // Of robot_candidates, as the brain has announced.
+  std::string pool;                       // Empty for the default pool.
 
   [[nodiscard]] bool lacks_robot_endpoint() const {
     return !robot_name.empty() && robot_endpoint == Endpoint{};
@@ -105,7 +106,21 @@ struct PolicyConfig {
   std::vector<JointSpecification> joints;
   SimulatedPolicyConfig simulated;
   IdleMode idle_mode = IdleMode::kRun;
+  std::string model_version;  // Empty if the model has no name.
 };
+
+// What the brains and robots of one pool have in common.
+struct PoolConfig {
+  ControlConfig control;
+  PolicyConfig policy;
+};
+
+// Users know the default pool by this name. Inside the product its name is empty.
+inline constexpr std::string_view kDefaultPoolName = "default";
+
+inline std::string format_pool_name(std::string_view pool) {
+  return std::string(pool.empty() ? kDefaultPoolName : pool);
+}
 
 struct TaskConfig {
   std::uint32_t max_attempts = 3;
@@ -130,12 +145,40 @@ struct ClusterConfig {
   // The listed brains, sorted by id. A BrainDirectory also has those that have joined.
   std::vector<BrainConfig> brains;
   std::vector<SiteConfig> sites;
+  // Of the selected pool, pool_name. A brain selects its own.
   ControlConfig control;
   PolicyConfig policy;
   TaskConfig tasks;
   ScalingConfig scaling;
   // Set only in the configuration of a brain that has joined: that brain itself.
   std::optional<BrainConfig> joined_brain;
+  std::string pool_name;
+  std::map<std::string, PoolConfig, std::less<>> other_pools;
+
+  [[nodiscard]] bool has_named_pools() const { return !other_pools.empty(); }
+  [[nodiscard]] bool has_pool(std::string_view name) const {
+    return name == pool_name || other_pools.contains(name);
+  }
+  // The default pool first.
+  [[nodiscard]] std::vector<std::string> list_pool_names() const {
+    std::vector<std::string> names = {pool_name};
+    for (const auto& entry : other_pools) {
+      names.push_back(entry.first);
+    }
+    std::ranges::sort(names);
+    return names;
+  }
+  // These two require has_pool(name).
+  [[nodiscard]] PoolConfig get_pool(const std::string& name) const {
+    return name == pool_name ? PoolConfig{control, policy} : other_pools.at(name);
+  }
+  void select_pool(const std::string& name) {
+    other_pools[pool_name] = {control, policy};
+    auto selected = other_pools.extract(name);
+    control = selected.mapped().control;
+    policy = std::move(selected.mapped().policy);
+    pool_name = std::move(selected.key());
+  }
 
   [[nodiscard]] bool is_zone_allowed(const SiteConfig& site, std::string_view zone) const {
     if (zone == site.home_zone) {

@@ -33,11 +33,19 @@ struct ConfigFile {
   // With empty cluster.policy.joints, the server uses the joints of the simulated arm.
   ClusterConfig cluster;
   ServerSettings server;
-  AdapterSettings adapter;
+  AdapterSettings adapter;  // Of the selected pool.
   // Where the file was loaded from.
   std::filesystem::path path;
-  std::string digest;  // compute_text_digest of the loaded text.
+  std::string digest;                                     // compute_text_digest of the loaded text.
+  std::map<std::string, AdapterSettings> other_adapters;  // Of cluster.other_pools.
 
+  // Requires cluster.has_pool(name).
+  void select_pool(const std::string& name) {
+    other_adapters[cluster.pool_name] = std::move(adapter);
+    adapter = std::move(other_adapters[name]);
+    other_adapters.erase(name);
+    cluster.select_pool(name);
+  }
   [[nodiscard]] std::filesystem::path get_secrets_directory() const {
     return path.parent_path() / server.secrets_directory;
   }
@@ -58,7 +66,7 @@ Result<ConfigFile> parse_joining_config_file(std::string_view text,
 // Checks the name of a site or a token. A valid name needs no escaping in a URL or a metric label.
 Result<> validate_name(std::string_view name);
 
-// Returns commented TOML that parse_config_file reads back as `config`, but for its `adapter`.
+// Returns commented TOML that parse_config_file reads back as `config`, but for its adapters.
 std::string render_config_file(const ConfigFile& config);
 // Returns one [[sites]] table, which can be appended to a configuration file.
 std::string render_site(const SiteConfig& site);

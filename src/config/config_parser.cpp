@@ -10,6 +10,7 @@
 #include "config/config_keywords.h"
 #include "config/file_digests.h"
 #include "config/horizon_check.h"
+#include "config/pools.h"
 #include "support/common/check.h"
 #include "support/common/file.h"
 #include "support/common/text.h"
@@ -19,6 +20,7 @@ namespace fleetbrain {
 namespace {
 
 constexpr std::size_t kMaxReplicaCount = 9;
+constexpr std::size_t kMaxNamedPoolCount = 64;
 
 template <typename Value>
 void require_unique(std::set<Value>& seen_values, const Value& value, const TomlTable& table,
@@ -98,12 +100,65 @@ JointSpecification read_joint(const TomlTable& table) {
 
 void read_policy(const TomlTable& table, PolicyConfig& policy) {
   policy.max_batch = table.get_integer("max_batch", policy.max_batch, 1, 4096);
+  policy.model_version = table.get_string("version");
+  if (table.has_key("version") && !is_valid_model_version(policy.model_version)) {
+    table.report_error("version", fmt::format("expected {}, found {}", kModelVersionSyntax,
+                                              quote_toml_string(policy.model_version)));
+  }
   read_simulated_policy(table.get_table("simulated"), policy.simulated);
   policy.simulated.batch_times = read_batch_times(table.get_table("simulated"), policy.max_batch);
   std::set<std::string> names;
   for (const TomlTable& joint_table : table.get_tables("joints")) {
     policy.joints.push_back(read_joint(joint_table));
     require_unique(names, policy.joints.back().name, joint_table, "name");
+  }
+}
+
+void read_pools(const TomlTable& root, ClusterConfig& cluster) {
+  const TomlTable pools = root.get_table("pools");
+  const std::vector<std::string> names = pools.get_keys();
+  if (names.size() > kMaxNamedPoolCount) {
+    return root.report_error("pools", fmt::format("expected at most {} pools, found {}",
+                                                  kMaxNamedPoolCount, names.size()));
+  }
+  for (const std::string& name : names) {
+    if (const auto valid = validate_name(name); !valid || name == kDefaultPoolName) {
+      return pools.report_error(
+          name, valid ? "[control] and [policy] define this pool" : valid.error().message);
+    }
+    PoolConfig& pool = cluster.other_pools[name];
+    read_control(pools.get_table(name).get_table("control"), pool.control);
+    read_policy(pools.get_table(name).get_table("policy"), pool.policy);
+  }
+}
+
+std::string read_brain_pool(const TomlTable& table, const ClusterConfig& cluster) {
+  const auto pool = resolve_pool_name(cluster, table.get_string("pool", kDefaultPoolName));
+  if (!pool) {
+    table.report_error("pool", pool.error().message);
+  }
+  return pool ? *pool : "";
+}
+
+// Leaves the default pool selected.
+void read_adapters(const TomlTable& root, ConfigFile& config) {
+  std::vector<TomlTable> implicit_policies;
+  bool has_real_policy = false;
+  for (const std::string& name : config.cluster.list_pool_names()) {
+    config.select_pool(name);
+    const TomlTable policy =
+        (name.empty() ? root : root.get_table("pools").get_table(name)).get_table("policy");
+    config.adapter = read_adapter_settings(root, policy, config.path.parent_path(), config.cluster);
+    has_real_policy |= config.adapter.kind != PolicyKind::kSimulated;
+    if (!policy.has_key("kind") &&
+        (!name.empty() || std::ranges::count(config.cluster.brains, "", &BrainConfig::pool) > 0)) {
+      implicit_policies.push_back(policy);
+    }
+  }
+  config.select_pool("");
+  if (has_real_policy && !implicit_policies.empty()) {
+    implicit_policies.front().report_error(
+        "kind", "required key is missing: another pool has a policy that is not simulated");
   }
 }
 
@@ -142,7 +197,8 @@ void read_brains(const TomlTable& root, ClusterConfig& cluster) {
         BrainConfig{.id = BrainId{table.get_integer("id", 0U, 0, kMaxListedId)},
                     .rack = table.get_integer("rack", 0U, 0, kMaxListedId),
                     .worker_count = table.get_integer("workers", 1U, 1, kMaxWorkerCount),
-                    .zone = read_zone(table, "zone")});
+                    .zone = read_zone(table, "zone"),
+                    .pool = read_brain_pool(table, cluster)});
     for (const BrainAddressField& field : kBrainAddressFields) {
       if (const std::string text = table.get_string(field.key); has_host_name(text)) {
         brain.*field.name = text;
@@ -237,12 +293,13 @@ void read_config(const TomlTable& root, bool requires_brains, ConfigFile& config
   scaling.start_delay =
       root.get_table("scaling").get_duration("start_delay_s", scaling.start_delay, 0, 3600);
   read_policy(root.get_table("policy"), config.cluster.policy);
+  read_pools(root, config.cluster);
   read_brains(root, config.cluster);
   if (requires_brains && config.cluster.brains.empty()) {
     root.report_error("brains", "required key is missing");
   }
   read_sites(root, config.cluster);
-  config.adapter = read_adapter_settings(root, config.path.parent_path(), config.cluster);
+  read_adapters(root, config);
 }
 
 Result<ConfigFile> parse_config_text(std::string_view text, const std::filesystem::path& path,

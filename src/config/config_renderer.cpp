@@ -34,10 +34,10 @@ std::string render_optional(std::string_view key, std::optional<double> value, d
   return fmt::format("{}{} = {}", value ? "" : "# ", key, value.value_or(example));
 }
 
-std::string render_control(const ControlConfig& control) {
+std::string render_control(std::string_view prefix, const ControlConfig& control) {
   return fmt::format(
       R"(
-[control]
+[{}control]
 rate_hz = {}  # Chunk requests per second of each robot.
 min_rate_hz = {}  # In overload the rate drops to this before any robot is sent local.
 horizon_ms = {}  # A chunk expires this long after its observation.
@@ -45,7 +45,7 @@ horizon_ms = {}  # A chunk expires this long after its observation.
 {}  # Its lowest rate. Default: derived from the horizon and the delay.
 {}  # Marks the packets to robots, from 0 to 63. Default: 0.
 )",
-      control.rate_hz, control.min_rate_hz, to_milliseconds(control.horizon),
+      prefix, control.rate_hz, control.min_rate_hz, to_milliseconds(control.horizon),
       render_optional("idle_rate_hz", control.idle_rate_hz, control.rate_hz),
       render_optional("min_idle_rate_hz", control.min_idle_rate_hz, control.min_rate_hz),
       render_optional("dscp",
@@ -75,9 +75,9 @@ permit_duration_s = {}  # How long a robot may take from requesting a permit to 
           tasks.retention ? std::optional<double>(tasks.retention->count()) : std::nullopt, 90));
 }
 
-std::string render_joint(const JointSpecification& joint) {
+std::string render_joint(std::string_view prefix, const JointSpecification& joint) {
   return fmt::format(R"(
-[[policy.joints]]
+[[{}policy.joints]]
 name = {}
 type = "{}"
 min_position = {}
@@ -85,22 +85,23 @@ max_position = {}
 max_velocity = {}
 max_acceleration = {}
 )",
-                     quote_toml_string(joint.name),
+                     prefix, quote_toml_string(joint.name),
                      kJointTypeNames.at(static_cast<std::size_t>(joint.type)), joint.min_position,
                      joint.max_position, joint.max_velocity, joint.max_acceleration);
 }
 
-std::string render_policy(const PolicyConfig& policy) {
+// `prefix` is empty for the default pool, and "pools.NAME." for another.
+std::string render_policy(std::string_view prefix, const PolicyConfig& policy) {
   const SimulatedPolicyConfig& simulated = policy.simulated;
-  std::string text =
-      fmt::format(R"(
-[policy]
+  std::string text = fmt::format(
+      R"(
+[{}policy]
 kind = "simulated"  # Or python or openpi; see docs/policies.md.
 max_batch = {}  # Robots in one call of the policy.
-{}idle = "hold"  # Skips the policy for an arm at rest without a task. Default: run; hold for openpi.
+{}{}idle = "hold"  # Skips the policy for an arm at rest without a task. Default: run; hold for openpi.
 
 # Batch time = (batch_base_ms + per_robot_ms * size) * lognormal jitter, plus occasional stalls.
-[policy.simulated]
+[{}policy.simulated]
 batch_base_ms = {}
 per_robot_ms = {}
 jitter_sigma = {}
@@ -109,12 +110,14 @@ stall_ms = {}
 {}
 # One [[policy.joints]] table for each joint that the policy drives; none means the simulated arm.
 )",
-                  policy.max_batch, policy.idle_mode == IdleMode::kHold ? "" : "# ",
-                  to_milliseconds(simulated.batch_base), to_milliseconds(simulated.per_robot),
-                  simulated.jitter_sigma, simulated.stall_probability,
-                  to_milliseconds(simulated.stall), render_batch_times(simulated.batch_times));
+      prefix, policy.max_batch,
+      policy.model_version.empty() ? "" : fmt::format("version = \"{}\"\n", policy.model_version),
+      policy.idle_mode == IdleMode::kHold ? "" : "# ", prefix,
+      to_milliseconds(simulated.batch_base), to_milliseconds(simulated.per_robot),
+      simulated.jitter_sigma, simulated.stall_probability, to_milliseconds(simulated.stall),
+      render_batch_times(simulated.batch_times));
   for (const JointSpecification& joint : policy.joints) {
-    text += render_joint(joint);
+    text += render_joint(prefix, joint);
   }
   return text;
 }
@@ -146,6 +149,9 @@ std::string render_brain(const BrainConfig& brain) {
                                  brain.rack, brain.worker_count);
   if (!brain.zone.empty()) {
     text += fmt::format("zone = {}\n", quote_toml_string(brain.zone));
+  }
+  if (!brain.pool.empty()) {
+    text += fmt::format("pool = {}\n", quote_toml_string(brain.pool));
   }
   for (const BrainAddressField& field : kBrainAddressFields) {
     text += fmt::format("{} = \"{}\"\n", field.key, format_brain_address(brain, field));
@@ -179,9 +185,17 @@ std::string render_config_file(const ConfigFile& config) {
       "# Validate a change with `fleetbrain config check`.\n"
       "format_version = {}\n",
       kConfigFormatVersion);
-  text += render_server(config.server) + render_control(config.cluster.control) +
+  const PoolConfig default_pool = config.cluster.get_pool("");
+  text += render_server(config.server) + render_control("", default_pool.control) +
           render_tasks(config.cluster.tasks) + render_scaling(config.cluster.scaling) +
-          render_policy(config.cluster.policy);
+          render_policy("", default_pool.policy);
+  for (const std::string& name : config.cluster.list_pool_names()) {
+    if (!name.empty()) {
+      const PoolConfig pool = config.cluster.get_pool(name);
+      const std::string prefix = "pools." + name + ".";
+      text += render_control(prefix, pool.control) + render_policy(prefix, pool.policy);
+    }
+  }
   text +=
       "\n# A rack is a failure domain, and a worker is an accelerator. robot_address is UDP and\n"
       "# peer_address is TCP. api_address is HTTP on a loopback address, and HTTPS on any other.\n";

@@ -60,6 +60,22 @@ void check_zones(const ClusterConfig& cluster, const SiteConfig& site,
   }
 }
 
+// A pool without listed brains is left to those that join it.
+void check_pools(const ClusterConfig& cluster, const SiteConfig& site,
+                 std::vector<std::string>& warnings) {
+  for (const std::string& pool : cluster.list_pool_names()) {
+    const auto home_count = std::ranges::count_if(cluster.brains, [&](const BrainConfig& brain) {
+      return brain.pool == pool && brain.zone == site.home_zone;
+    });
+    if (home_count < 2 && std::ranges::count(cluster.brains, pool, &BrainConfig::pool) > 0) {
+      warnings.push_back(fmt::format(
+          "pool {} has {} of its brains in the home_zone of site {}, and needs 2 so that "
+          "its robots there have a standby",
+          format_pool_name(pool), home_count, site.name));
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<std::string> list_layout_warnings(const ClusterConfig& cluster,
@@ -67,6 +83,9 @@ std::vector<std::string> list_layout_warnings(const ClusterConfig& cluster,
   std::vector<std::string> warnings;
   check_quorum(cluster, site, warnings);
   check_zones(cluster, site, warnings);
+  if (cluster.has_named_pools()) {
+    check_pools(cluster, site, warnings);
+  }
   return warnings;
 }
 

@@ -137,8 +137,9 @@ Result<> decode_tensor(proto::Tensor& message, Tensor& output) {
   return validate_tensor(output);
 }
 
-std::uint64_t compute_joint_fingerprint(std::span<const JointSpecification> joints) {
-  std::string content;
+std::uint64_t compute_joint_fingerprint(std::span<const JointSpecification> joints,
+                                        std::string_view pool) {
+  std::string content(pool);
   for (const JointSpecification& joint : joints) {
     const PositionRange range = get_position_range(joint);
     append_fields(content, static_cast<std::uint32_t>(joint.name.size()),

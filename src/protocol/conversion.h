@@ -32,8 +32,10 @@ void encode_tensor(const Tensor& tensor, proto::Tensor& output);
 // Moves the data out of `message`, and validates the result.
 Result<> decode_tensor(proto::Tensor& message, Tensor& output);
 
-// Hash of the joints' names, order, types and limits.
-std::uint64_t compute_joint_fingerprint(std::span<const JointSpecification> joints);
+// Hash of the joints' names, order, types and limits, and of the pool. A brain therefore refuses a
+// robot of another pool whatever its grant says, even if their joints are equal.
+std::uint64_t compute_joint_fingerprint(std::span<const JointSpecification> joints,
+                                        std::string_view pool = {});
 // One line for each joint, with all that the fingerprint covers.
 std::vector<std::string> describe_joints(std::span<const JointSpecification> joints);
 

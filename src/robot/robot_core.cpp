@@ -38,11 +38,13 @@ struct RobotCore::Implementation {
         journal(journal_content, credentials.identity, environment),
         attempts(shared, journal),
         grips(options->joints, shared, journal, attempts),
-        chunks(get_context(environment)),
-        ledger(get_context(environment), chunks, journal, credentials.seed_endpoints, random) {}
+        chunks(get_context(environment, credentials)),
+        ledger(get_context(environment, credentials), chunks, journal, credentials.seed_endpoints,
+               random) {}
 
-  SessionContext get_context(RobotEnvironment& environment) {
-    return {*options, shared, environment, message_sender, leases, attempts, counters};
+  SessionContext get_context(RobotEnvironment& environment, const RobotCredentials& credentials) {
+    return {*options, shared,   environment, message_sender,
+            leases,   attempts, counters,    credentials.pool};
   }
 
   void read_tick_events() {

@@ -153,6 +153,7 @@ class BrainServer {
     ledger_.update_config(cluster_, config_.file.server.peer_timeout);
     log_event(LogLevel::kInfo, "joined",
               {{"zone", brain.zone},
+               {"pool", format_pool_name(brain.pool)},
                {"robot_address", format_endpoint(brain.robot_endpoint)},
                {"peer_address", format_endpoint(brain.peer_endpoint)}});
   }
@@ -385,7 +386,7 @@ Result<> run_brain_server(const BrainOptions& options) {
   if (options.join) {
     return run_joined_brain(options);
   }
-  const ConfigSource source{options.config_path};
+  const ConfigSource source{.path = options.config_path, .listed_id = options.brain_id};
   auto config = load_server_config(source);
   RETURN_IF_ERROR(config);
   if (config->file.cluster.find_brain(options.brain_id) == nullptr) {

@@ -76,8 +76,12 @@ Result<JoinedCluster> join_cluster(const std::filesystem::path& config_path,
                                    const JoinOptions& options) {
   const auto text = read_file(config_path, kMaxTomlFileBytes);
   RETURN_IF_ERROR(text);
-  const auto file = parse_joining_config_file(*text, config_path);
+  auto file = parse_joining_config_file(*text, config_path);
   RETURN_IF_ERROR(file);
+  const std::string pool = options.pool == kDefaultPoolName ? "" : options.pool;
+  if (file->cluster.has_pool(pool)) {
+    file->select_pool(pool);
+  }
   const auto secrets = load_cluster_secrets(file->get_secrets_directory());
   RETURN_IF_ERROR(secrets);
   const auto server_count = static_cast<std::uint32_t>(file->adapter.openpi.joining_servers.size());
@@ -85,7 +89,8 @@ Result<JoinedCluster> join_cluster(const std::filesystem::path& config_path,
       .brain = {.id = options.brain_id ? *options.brain_id : draw_brain_id(),
                 .rack = options.rack,
                 .worker_count = options.worker_count.value_or(std::max(server_count, 1U)),
-                .zone = options.zone}};
+                .zone = options.zone,
+                .pool = pool}};
   const auto result = query_hosts(options.hosts, joined.brain.id, *secrets);
   RETURN_IF_ERROR(result);
   if (!joined.description.ParseFromString(result->text)) {
@@ -101,7 +106,13 @@ proto::ClusterDescription describe_cluster(const ServerConfig& config) {
   proto::ClusterDescription description;
   description.set_config_text(render_config_file({.cluster = config.file.cluster}));
   description.set_tokens_text(config.tokens_text);
-  description.set_is_policy_simulated(config.file.adapter.kind == PolicyKind::kSimulated);
+  auto adapters = config.file.other_adapters;
+  adapters[config.file.cluster.pool_name] = config.file.adapter;
+  for (const auto& [pool, adapter] : adapters) {
+    if (adapter.kind == PolicyKind::kSimulated) {
+      description.add_simulated_pools(pool);
+    }
+  }
   description.set_digest(compute_text_digest(description.config_text() + config.tokens_text));
   return description;
 }

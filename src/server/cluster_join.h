@@ -16,6 +16,7 @@ struct JoinOptions {
   std::vector<std::string> hosts;  // "HOST" or "HOST:PORT" of listed brains' peer addresses.
   std::optional<BrainId> brain_id;
   std::string zone;
+  std::string pool{kDefaultPoolName};  // As users name it.
   std::uint32_t rack = 0;
   std::optional<std::uint32_t> worker_count;
   // What it announces. The defaults are the addresses on which it listens.

@@ -172,7 +172,9 @@ void add_zone_metrics(const proto::ZoneStatus& zone, const Labels& labels, Metri
 
 void add_site_metrics(const proto::SiteStatus& site, const std::string& name, MetricList& list) {
   for (const proto::ZoneStatus& zone : site.zones()) {
-    add_zone_metrics(zone, {{"site", name}, {"zone", zone.name()}}, list);
+    add_zone_metrics(
+        zone, {{"site", name}, {"pool", format_pool_name(zone.pool())}, {"zone", zone.name()}},
+        list);
   }
   int saturated_count = 0;
   for (const proto::AccessPointStatus& access_point : site.access_points()) {

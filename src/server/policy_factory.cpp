@@ -60,7 +60,8 @@ bool can_update_policy(const ConfigFile& old_config, const ConfigFile& new_confi
       new_config.cluster.policy.max_batch > old_config.cluster.policy.max_batch) {
     return false;
   }
-  return select_own_settings(old_config.adapter, brain_id) ==
+  return old_config.cluster.policy.model_version == new_config.cluster.policy.model_version &&
+         select_own_settings(old_config.adapter, brain_id) ==
              select_own_settings(new_config.adapter, brain_id) &&
          (old_config.adapter.kind == PolicyKind::kSimulated ||
           old_config.cluster.policy.joints == new_config.cluster.policy.joints);

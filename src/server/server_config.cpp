@@ -5,6 +5,7 @@
 #include "config/brain_addresses.h"
 #include "config/certificate.h"
 #include "config/cluster_secret_file.h"
+#include "config/pools.h"
 #include "config/secrets.h"
 #include "policy/simulated/toy_arm.h"
 #include "server/policy_factory.h"
@@ -35,8 +36,19 @@ Result<> apply_description(const JoinedCluster& joined, ConfigFile& file) {
   RETURN_IF_ERROR(described);
   ClusterConfig& cluster = described->cluster;
   const BrainConfig& brain = joined.brain;
+  if (const auto pool = resolve_pool_name(cluster, format_pool_name(brain.pool)); !pool) {
+    return Error{"cannot join: " + pool.error().message};
+  }
+  // The policy of another pool could have the same joints, and would run the wrong model.
+  if (!file.cluster.has_pool(brain.pool)) {
+    return Error{fmt::format("cannot join: {} has no [pools.{}.policy] table", file.path.string(),
+                             brain.pool)};
+  }
+  file.select_pool(brain.pool);
+  cluster.select_pool(brain.pool);
   RETURN_IF_ERROR(check_same_joints(file.cluster.policy.joints, cluster.policy.joints));
-  if (file.adapter.kind == PolicyKind::kSimulated && !joined.description.is_policy_simulated()) {
+  if (file.adapter.kind == PolicyKind::kSimulated &&
+      std::ranges::count(joined.description.simulated_pools(), brain.pool) == 0) {
     return Error{R"(cannot join: policy.kind is "simulated", and the cluster's is not)"};
   }
   if (cluster.find_brain(brain.id) != nullptr) {
@@ -72,11 +84,20 @@ Result<ConfigFile> parse_server_file(std::string_view text, const ConfigSource& 
   Result<ConfigFile> file = source.joined ? parse_joining_config_file(text, source.path)
                                           : parse_unresolved_config_file(text, source.path);
   RETURN_IF_ERROR(file);
-  if (file->cluster.policy.joints.empty()) {
-    file->cluster.policy.joints = toy_arm::get_joints();
+  const auto add_default_joints = [](PolicyConfig& policy) {
+    if (policy.joints.empty()) {
+      policy.joints = toy_arm::get_joints();
+    }
+  };
+  add_default_joints(file->cluster.policy);
+  for (auto& [name, pool] : file->cluster.other_pools) {
+    add_default_joints(pool.policy);
   }
   if (source.joined) {
     RETURN_IF_ERROR(apply_description(*source.joined, *file));
+  } else if (const BrainConfig* brain =
+                 source.listed_id ? file->cluster.find_brain(*source.listed_id) : nullptr) {
+    file->select_pool(brain->pool);
   }
   return file;
 }
@@ -140,10 +161,13 @@ Result<> check_reloadable(const ServerConfig& old_config, const ServerConfig& ne
     return Error{fmt::format("a change to the workers or addresses of brain {} needs a restart",
                              brain_id.value)};
   }
+  if (new_brain->pool != old_brain.pool) {
+    return Error{fmt::format("a change to the pool of brain {} needs a restart", brain_id.value)};
+  }
   if (!can_update_policy(old_config.file, new_config.file, brain_id)) {
     return Error{
-        "a change to the kind, settings, servers or joints of the policy, or a higher max_batch of "
-        "a Python policy, needs a restart"};
+        "a change to the kind, version, settings, servers or joints of the policy, or a higher "
+        "max_batch of a Python policy, needs a restart"};
   }
   for (const SiteConfig& old_site : old_config.file.cluster.sites) {
     const SiteConfig* same_name = new_config.file.cluster.find_site(old_site.name);

@@ -28,11 +28,12 @@ struct JoinedCluster {
   proto::ClusterDescription description;
 };
 
-// Where a brain's configuration comes from. A joined brain takes only [server], [api] and [policy]
-// from its file, and the tokens from a listed brain too.
+// Where a brain's configuration comes from. A joined brain takes only [server], [api] and its
+// pool's [policy] from its file, and the tokens from a listed brain too.
 struct ConfigSource {
   std::filesystem::path path;
   std::optional<JoinedCluster> joined;
+  std::optional<BrainId> listed_id;  // Of the listed brain, whose pool is selected.
 };
 
 Result<ServerConfig> load_server_config(const ConfigSource& source);

@@ -70,6 +70,9 @@ HttpResponse render_server_status(const ServerStatus& status, const ClusterConfi
   const Json body = {
       {"id", status.brain_id.value},
       {"version", FLEETBRAIN_VERSION},
+      {"pool", format_pool_name(config.pool_name)},
+      {"model_version",
+       config.policy.model_version.empty() ? Json() : Json(config.policy.model_version)},
       {"digests", status.digests},
       {"uptime_s", status.uptime / 1s},
       {"ready", reason.empty()},

@@ -29,20 +29,16 @@ class TaskLevelingTest : public LedgerFixture {
     site.call_ledger(request);
   }
 
-  // Reports that the owner of robot 1 has 4 of the site's robots, one of which has a task, and that
-  // it excludes robot 1 and `other_count` others. Returns whether a task waits for robot 1.
-  bool report_excluded_layout(std::uint32_t other_count = 0) {
+  // Reports that the owner of robot 1 excludes it.
+  void report_excluded_layout(std::uint32_t task_robot_count = 1) {
     proto::LedgerRequest request;
     proto::LoadReport& report = *request.mutable_load_report();
     report.set_brain_id(get_robot(1).owner().brain_id());
     report.set_can_serve(true);
     report.set_site_robot_count(4);
-    report.set_task_robot_count(1);
+    report.set_task_robot_count(task_robot_count);
     report.add_excluded_robot_ids(1);
-    for (std::uint32_t index = 0; index < other_count; ++index) {
-      report.add_excluded_robot_ids(100 + index);
-    }
-    return site.call_ledger(request).load_report_reply().waiting_robot_ids_size() == 1;
+    site.call_ledger(request);
   }
 
   static void set_shed(ScriptedRobot& target, bool is_shed) {
@@ -116,37 +112,21 @@ TEST_F(TaskLevelingTest, WakesOneShedRobotPerSharedTaskOnceNoServedRobotIsIdle) 
   EXPECT_FALSE(other_robot.send_sync().has_waiting_task());
 }
 
-TEST_F(TaskLevelingTest, PinnedTaskOfAnExcludedRobotWaitsForALayoutChange) {
-  EXPECT_FALSE(report_excluded_layout());
+TEST_F(TaskLevelingTest, PinnedTaskOfAnExcludedRobotWaitsUntilItsLayoutIsServed) {
+  report_excluded_layout();
   submit_task("a", {.robot_id = 1});
   EXPECT_EQ(robot.take_task().task_id(), "");
-  EXPECT_TRUE(report_excluded_layout());
   report_owner_load(1, 0.5);
   EXPECT_EQ(robot.take_task().task_id(), "a");
-  EXPECT_FALSE(report_excluded_layout());
 }
 
-TEST_F(TaskLevelingTest, PinnedTaskRequestsALayoutChangeOnlyOnceItIsTheRobotsNext) {
-  report_excluded_layout();
-  submit_task("shared");
-  submit_task("pinned", {.robot_id = 1});
-  robot.take_task();
-  EXPECT_FALSE(report_excluded_layout());
-  EXPECT_EQ(other_robot.take_task().task_id(), "shared");
-  submit_task("later");
-  robot.take_task();
-  EXPECT_TRUE(report_excluded_layout());
-}
-
-TEST_F(TaskLevelingTest, SharedTaskRequestsALayoutChangeOnlyForAMajority) {
+TEST_F(TaskLevelingTest, WakesAnExcludedRobotOnlyIfItsOwnerRunsNoTask) {
   set_shed(robot, true);
-  submit_task("a");
-  site.advance_time(kSyncInterval);
-  report_excluded_layout(/*other_count=*/1);
+  submit_task("a", {.robot_id = 1});
+  report_excluded_layout(/*task_robot_count=*/1);
   EXPECT_FALSE(robot.send_sync().has_waiting_task());
-  EXPECT_FALSE(report_excluded_layout(/*other_count=*/2));
+  report_excluded_layout(/*task_robot_count=*/0);
   EXPECT_TRUE(robot.send_sync().has_waiting_task());
-  EXPECT_TRUE(report_excluded_layout(/*other_count=*/2));
 }
 
 TEST_F(TaskLevelingTest, RetryDoesNotWaitForAnExcludedRobot) {
@@ -160,15 +140,6 @@ TEST_F(TaskLevelingTest, RetryDoesNotWaitForAnExcludedRobot) {
     EXPECT_EQ(robot.take_task().task_id(), "");
   }
   EXPECT_EQ(get_task("a").state(), proto::TASK_STATE_ASSIGNED);
-}
-
-TEST(TaskLevelerTest, AssignsNoTaskWhileTheOwnerChangesLayouts) {
-  const BrainTime now{1s};
-  BrainView owner{.report = proto::LoadReport(), .report_time = now};
-  TaskLeveler leveler;
-  EXPECT_TRUE(leveler.has_task_capacity(now, owner, {.has_pinned_task = true}));
-  owner.report->set_is_changing_layouts(true);
-  EXPECT_FALSE(leveler.has_task_capacity(now, owner, {.has_pinned_task = true}));
 }
 
 TEST(TaskLevelerTest, TakesOnlyTheSitesFractionOfTheFreeCapacityPerReport) {

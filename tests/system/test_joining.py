@@ -79,7 +79,7 @@ def test_joined_brains_take_the_overflow_and_leave(
         assert home["home"] and (cloud["name"], cloud["brains"]) == ("cloud", 2)
         assert cloud["round_trip_ms"] > 0
         wait_until(lambda: get_site_status(cluster)["zones"][1]["desired_brains"] > 0)
-        assert 'fleetbrain_site_zone_desired_brains{site="north",zone="cloud"}' in (
+        assert 'fleetbrain_site_zone_desired_brains{site="north",pool="default",zone="cloud"}' in (
             cluster.send_request("GET", "/metrics", brain_id=cluster.find_leader()).text)
 
         killed.kill()

@@ -20,7 +20,9 @@ so it kept its rank. An excluded arm got tasks whenever it had a chunk. A standb
 **What failed.** At first every pinned task requested a turn. An arm whose pinned tasks were queued behind 100 shared ones took shared ones
 in its turns, and the site made 15 picks in 45 s in place of 30. Now the pinned task must be the robot's next.
 
-**Cost.** During a change, arms idle until the brain's longest running task has ended, [within a bound](../../open/bug_interrupted_arm_stops_all_tasks.md). Tasks with labels request turns even if the selected layout could take them.
+**Cost.** During a change, arms idle until the brain's longest running task has ended, [within a bound](../0.5.0/bug_interrupted_arm_stops_all_tasks.md). Tasks with labels request turns even if the selected layout could take them.
 Two layouts can still both get a task, and one then returns it: within one load report of a change, or for a held arm's first task on a brain.
+
+Since 0.5.0, [pools](../../decisions/placement/pools.md) replace the turns.
 
 **Tests.** The case `excluded_layout_starves_pinned_task`, `CoverageTest.*Layout*`, `TaskLevelingTest.*Layout*` and `RetryDoesNotWaitForAnExcludedRobot`.

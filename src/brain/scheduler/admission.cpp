@@ -90,7 +90,7 @@ void Admission::update_plan(BrainTime now, const WorkerPool& workers, Duration h
   remove_absent_robots(now, workers.get_driver_limits().shed_retry_time);
   update_min_rates(workers, hold_time);
   // A request can wait for one cycle of the layouts, and its successor ends one cycle after it.
-  layouts_ = select_layouts(now, layouts_, robots_, workers,
+  layouts_ = select_layouts(now, robots_, workers,
                             std::max<std::size_t>(workers.count_usable_workers(now), 1),
                             (control_.horizon - mean_round_trip_) / 2);
   update_shedding(now);

@@ -45,7 +45,6 @@ class Admission {
   [[nodiscard]] double get_served_min_demand_hz() const { return served_min_demand_hz_; }
   [[nodiscard]] proto::Degradation get_degradation() const { return degradation_; }
   [[nodiscard]] std::size_t get_layout_count() const { return layouts_.selected_hashes.size(); }
-  [[nodiscard]] bool is_changing_layouts() const { return layouts_.is_changing; }
   [[nodiscard]] const RequestRates& get_rates() const { return rates_; }
   [[nodiscard]] const RequestRates& get_min_rates() const { return min_rates_; }
   // The mean over the working robots, of which those with short chunks exceed get_min_rates().

@@ -103,7 +103,6 @@ BrainStatus ChunkScheduler::get_status(BrainTime now) const {
       .capacity_error = state_.workers.get_cost_model().compute_relative_error(
           state_.workers.get_max_batch_size()),
       .proven_capacity_hz = state_.workers.compute_proven_capacity_hz(now),
-      .is_changing_layouts = admission.is_changing_layouts(),
       .demand_hz = compute_demand_hz(admission.get_robots(),
                                      {max_hz, std::min(max_hz, admission.get_min_rates().idle_hz)}),
       .degradation = admission.get_degradation(),

@@ -13,23 +13,6 @@ namespace {
 constexpr double kReadmitFraction = 0.9;
 constexpr Duration kReadmitDelay = 1s;
 constexpr double kDisplacementRatio = 1.5;
-// A layout that was selected for a waiting task gets tasks for kTurnDuration before the next
-// change. For the first kClaimTimeout of that, only a layout with a task displaces it.
-constexpr Duration kTurnDuration = 5s;
-constexpr Duration kClaimTimeout = 2s;
-// From is_changing until every task that a ledger had assigned before shows in a request.
-constexpr Duration kChangeDelay = 1s;
-// A running task may never end, as that of an interrupted arm. A change therefore stops assignments
-// for its first kFirstChangeTimeout, and then for the last kLaterChangeTimeout of each
-// kChangeRetryPeriod. It starts anew once no layout has waited for kLaterChangeTimeout.
-constexpr Duration kFirstChangeTimeout = 15s;
-constexpr Duration kLaterChangeTimeout = 60s;
-constexpr Duration kChangeRetryPeriod = 300s;
-
-bool stops_assignments(Duration change_duration) {
-  return change_duration < kFirstChangeTimeout ||
-         change_duration % kChangeRetryPeriod >= kChangeRetryPeriod - kLaterChangeTimeout;
-}
 
 struct Layout {
   std::size_t hash = 0;
@@ -40,9 +23,6 @@ struct Layout {
   std::size_t rank_count = 0;  // The robots that have `rank`, which is the highest.
   bool was_selected = false;
   BrainTime fit_time = BrainTime::max();
-  BrainTime wait_start_time = BrainTime::max();  // The earliest of its excluded robots.
-  BrainTime turn_end_time = BrainTime::min();
-  bool has_turn = false;
 
   void add_robot(BrainTime now, RobotService* robot) {
     robots.push_back(robot);
@@ -58,30 +38,18 @@ struct Layout {
     const LayoutState& state = robot->layout;
     was_selected |= !state.is_excluded;
     fit_time = std::min(fit_time, state.fit_time.value_or(now));
-    turn_end_time = std::max(turn_end_time, state.turn_end_time);
-    if (state.is_excluded && now < state.wait_end_time) {
-      wait_start_time = std::min(wait_start_time, state.wait_start_time);
-    }
   }
 
-  [[nodiscard]] bool is_waiting() const { return wait_start_time != BrainTime::max(); }
-
-  [[nodiscard]] auto get_priority(BrainTime now) const {
-    const bool has_task = rank == ShedRank::kTask;
-    const bool uses_turn = has_turn && !has_task;
-    return std::tuple(has_task, uses_turn, uses_turn && is_waiting() ? now - wait_start_time : 0ns,
-                      unheld_count > 0, rank,
+  [[nodiscard]] auto get_priority() const {
+    return std::tuple(rank == ShedRank::kTask, unheld_count > 0, rank,
                       static_cast<double>(rank_count) * (was_selected ? kDisplacementRatio : 1));
   }
 
-  void store_selection(BrainTime now, bool is_selected, bool fits) const {
+  void store_selection(bool is_selected, bool fits) const {
     for (RobotService* robot : robots) {
       LayoutState& state = robot->layout;
       state.is_excluded = !is_selected;
       state.fit_time = fits && !is_selected ? std::optional(fit_time) : std::nullopt;
-      if (is_selected && is_waiting()) {
-        state.turn_end_time = now + kTurnDuration;
-      }
     }
   }
 };
@@ -111,25 +79,15 @@ bool LayoutSelection::would_exclude(const RobotService& robot) const {
          std::ranges::count(selected_hashes, robot.demand.layout_hash) == 0;
 }
 
-LayoutSelection select_layouts(BrainTime now, const LayoutSelection& previous,
-                               const std::vector<RobotService*>& robots, const WorkerPool& workers,
-                               std::size_t worker_count, Duration max_cycle_time) {
+LayoutSelection select_layouts(BrainTime now, const std::vector<RobotService*>& robots,
+                               const WorkerPool& workers, std::size_t worker_count,
+                               Duration max_cycle_time) {
   std::vector<Layout> layouts = group_by_layout(now, robots);
-  BrainTime turn_end_time = BrainTime::min();
-  for (const Layout& layout : layouts) {
-    turn_end_time = std::max(turn_end_time, layout.turn_end_time);
-  }
-  for (Layout& layout : layouts) {
-    layout.has_turn = now + kTurnDuration - kClaimTimeout < layout.turn_end_time ||
-                      std::max(layout.wait_start_time, turn_end_time) <= now - kChangeDelay;
-  }
-  std::ranges::stable_sort(layouts, std::greater{},
-                           [&](const Layout& layout) { return layout.get_priority(now); });
+  std::ranges::stable_sort(layouts, std::greater{}, &Layout::get_priority);
   const CostModel& cost_model = workers.get_cost_model();
   const Duration max_total_time = scale_duration(max_cycle_time, static_cast<double>(worker_count));
   LayoutSelection selection;
   Duration total_time{};
-  bool has_waiting_layout = false;
   for (const Layout& layout : layouts) {
     const Duration batch_time = cost_model.predict_likely_time(
         std::clamp<std::size_t>(layout.served_count > 0 ? layout.served_count : layout.unheld_count,
@@ -143,20 +101,7 @@ LayoutSelection select_layouts(BrainTime now, const LayoutSelection& previous,
       total_time += batch_time;
       selection.selected_hashes.push_back(layout.hash);
     }
-    if (layout.is_waiting() && is_selected) {
-      turn_end_time = now + kTurnDuration;
-    }
-    has_waiting_layout |= layout.is_waiting();
-    layout.store_selection(now, is_selected, fits);
-  }
-  if (now >= turn_end_time && now < previous.last_wait_time + kLaterChangeTimeout) {
-    selection.change_start_time = previous.change_start_time;
-    selection.last_wait_time = previous.last_wait_time;
-  }
-  if (now >= turn_end_time && has_waiting_layout) {
-    selection.change_start_time = selection.change_start_time.value_or(now);
-    selection.last_wait_time = now;
-    selection.is_changing = stops_assignments(now - *selection.change_start_time);
+    layout.store_selection(is_selected, fits);
   }
   selection.is_full = selection.selected_hashes.size() >= worker_count &&
                       total_time + cost_model.predict_likely_time(1) > max_total_time;

@@ -9,11 +9,7 @@ namespace fleetbrain {
 
 struct LayoutSelection {
   std::vector<std::size_t> selected_hashes;
-  bool is_full = false;      // One more layout would not fit, even with a batch of one robot.
-  bool is_changing = false;  // See LoadReport.is_changing_layouts.
-  // The first and the newest time at which a layout has waited, since the last turn began.
-  std::optional<BrainTime> change_start_time;
-  BrainTime last_wait_time = BrainTime::min();
+  bool is_full = false;  // One more layout would not fit, even with a batch of one robot.
 
   // Whether a robot that left this brain with an excluded layout would be excluded again.
   [[nodiscard]] bool would_exclude(const RobotService& robot) const;
@@ -21,10 +17,9 @@ struct LayoutSelection {
 
 // A batch holds one layout. Selects layouts while one batch of each takes at most `max_cycle_time`
 // in total, and sets LayoutState::is_excluded for the robots of the others. One layout for each
-// worker is always selected. Layouts with a task come first, then those whose turn it is because a
-// task waits for them, and then the others by ShedRank and by size.
-LayoutSelection select_layouts(BrainTime now, const LayoutSelection& previous,
-                               const std::vector<RobotService*>& robots, const WorkerPool& workers,
-                               std::size_t worker_count, Duration max_cycle_time);
+// worker is always selected. Layouts are selected by ShedRank, and then by size.
+LayoutSelection select_layouts(BrainTime now, const std::vector<RobotService*>& robots,
+                               const WorkerPool& workers, std::size_t worker_count,
+                               Duration max_cycle_time);
 
 }  // namespace fleetbrain

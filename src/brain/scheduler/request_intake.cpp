@@ -77,7 +77,7 @@ RobotDemand decode_demand(const RequestContext& request_context,
 }  // namespace
 
 void RequestIntake::update_config(const ClusterConfig& config) {
-  joint_fingerprint_ = compute_joint_fingerprint(config.policy.joints);
+  joint_fingerprint_ = compute_joint_fingerprint(config.policy.joints, config.pool_name);
 }
 
 bool RequestIntake::verify_grant(RobotEntry& robot, const proto::ChunkRequest& request) const {
@@ -169,7 +169,7 @@ void RequestIntake::handle_request(BrainTime now, BrainTime arrival_time, const 
   if (request.joint_fingerprint() != joint_fingerprint_) {
     replies_.send_go_local(
         now, request_context, proto::GoLocal::REASON_JOINT_MISMATCH,
-        "the robot's joint names, order, types or limits differ from policy.joints",
+        "the robot's pool, or its joint names, order, types or limits, differ from the brain's",
         kErrorRetryTime);
     return;
   }

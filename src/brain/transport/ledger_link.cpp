@@ -1,6 +1,7 @@
 #include "brain/transport/ledger_link.h"
 
 #include "brain/scheduler/rate_plan.h"
+#include "config/pools.h"
 #include "ledger/placement/site_subset.h"
 #include "protocol/cluster_secrets.h"
 #include "protocol/conversion.h"
@@ -11,8 +12,6 @@ namespace {
 
 constexpr Duration kRequestTimeout = 2s;
 constexpr std::size_t kMaxDelayedCallCount = 64;  // Of one site.
-// Of an entry of waiting_robot_ids. It outlasts one lost reply.
-constexpr Duration kWaitingTaskLifetime = 3 * kLoadReportInterval;
 
 bool is_urgent_reply(const proto::SyncReply& reply, bool has_attempt) {
   return reply.boot_status() != proto::SyncReply::BOOT_STATUS_CURRENT || reply.has_active_grant() ||
@@ -25,8 +24,10 @@ bool is_urgent_reply(const proto::SyncReply& reply, bool has_attempt) {
 void LedgerLink::update_config(const ClusterConfig& config) {
   nominal_rate_hz_ = config.control.rate_hz;
   std::erase_if(sites_, [&](const auto& site) { return config.find_site(site.first) == nullptr; });
-  joint_fingerprint_ = compute_joint_fingerprint(config.policy.joints);
-  site_selector_.update_config(config, brain_id_);
+  joint_fingerprint_ = compute_joint_fingerprint(config.policy.joints, config.pool_name);
+  pool_ = config.pool_name;
+  model_version_ = config.policy.model_version;
+  site_selector_.update_config(restrict_to_pool(config, pool_), brain_id_);
   for (const SiteConfig& site : config.sites) {
     sites_[site.id].calls.set_brain_count(site_selector_.get_subset_size(site.id));
   }
@@ -133,12 +134,13 @@ proto::LoadReport LedgerLink::count_robots(BrainTime now, const BrainStatus& sta
   report.set_brain_id(brain_id_.value);
   report.set_send_time_ns(to_nanoseconds(now));
   report.set_joint_fingerprint(joint_fingerprint_);
+  report.set_pool(pool_);
+  report.set_model_version(model_version_);
   report.set_can_serve(status.can_serve);
   report.set_is_draining(status.is_draining);
   report.set_capacity_hz(static_cast<float>(status.capacity_hz));
   report.set_proven_capacity_hz(static_cast<float>(status.proven_capacity_hz));
   report.set_is_batch_size_growing(status.is_batch_size_growing);
-  report.set_is_changing_layouts(status.is_changing_layouts);
   report.set_capacity_error(static_cast<float>(status.capacity_error));
   report.set_demand_hz(static_cast<float>(status.demand_hz));
   report.set_degradation(status.degradation);
@@ -190,7 +192,7 @@ void LedgerLink::send_load_reports(BrainTime now, const BrainStatus& status,
   }
   if (const std::optional<SiteId> site_id = site_selector_.select_offer_site(now, shared_fields)) {
     proto::LedgerRequest request;
-    request.mutable_capacity_offer();
+    request.mutable_capacity_offer()->set_pool(pool_);
     submit_request(now, {.site_id = *site_id, .is_offer = true}, std::move(request));
   }
 }
@@ -254,11 +256,6 @@ void LedgerLink::handle_report_reply(BrainTime now, std::uint64_t request_id, Si
   site.placed = {reply.placed_robot_count(), reply.placed_demand_hz()};
   site.placed_expiry = now + kRequestTimeout;
   isolation_.merge_quarantines(now, site_id, reply);
-  for (const std::uint32_t robot_id : reply.waiting_robot_ids()) {
-    if (RobotEntry* robot = robots_.find_robot(make_robot_key(site_id, RobotId{robot_id}))) {
-      robot->service.layout.record_waiting_task(now, kWaitingTaskLifetime);
-    }
-  }
   // Version 0 is the empty list, which replaces a restored one.
   if (reply.revocation_version() != site.revocation_version || site.revocation_version == 0) {
     site.revocation_version = reply.revocation_version();

@@ -16,11 +16,10 @@ namespace fleetbrain {
 // A brain's traffic with the site ledgers: its robots' calls, and its own load reports.
 class LedgerLink {
  public:
-  LedgerLink(BrainId brain_id, ChannelTable& channels, RobotTable& robots,
-             FaultIsolation& isolation, BrainEnvironment& environment)
+  LedgerLink(BrainId brain_id, ChannelTable& channels, FaultIsolation& isolation,
+             BrainEnvironment& environment)
       : brain_id_(brain_id),
         channels_(channels),
-        robots_(robots),
         isolation_(isolation),
         environment_(environment) {}
 
@@ -81,9 +80,10 @@ class LedgerLink {
 
   BrainId brain_id_;
   std::uint64_t joint_fingerprint_ = 0;
+  std::string pool_;
+  std::string model_version_;
   double nominal_rate_hz_ = 0;
   ChannelTable& channels_;
-  RobotTable& robots_;
   FaultIsolation& isolation_;
   BrainEnvironment& environment_;
   SiteSelector site_selector_;

@@ -147,6 +147,7 @@ void FleetMonitor::refresh_robot(BrainTime now, RobotId robot_id) {
 void FleetMonitor::sample_fleet(BrainTime now) {
   quarantined_robot_count_ = 0;
   site_counts_ = {};
+  pool_counts_.clear();
   suspended_robot_count_ = 0;
   access_points_.clear();
   std::vector<std::uint32_t> turnarounds;
@@ -167,6 +168,7 @@ void FleetMonitor::sample_fleet(BrainTime now) {
     }
     quarantined_robot_count_ += quarantines_.is_quarantined(now, robot_id) ? 1 : 0;
     ++site_counts_[mode];
+    ++pool_counts_[robot.pool()][mode];
     suspended_robot_count_ += is_suspended(robot) ? 1 : 0;
     if (mode == ROBOT_MODE_CLOUD) {
       turnarounds.push_back(view.turnaround_us);
@@ -181,7 +183,7 @@ void FleetMonitor::sample_fleet(BrainTime now) {
   sample.set_turnaround_p50_us(compute_percentile(turnarounds, 50));
   sample.set_turnaround_p99_us(compute_percentile(turnarounds, 99));
   sample.set_queued_task_count(context_.state.get_tasks().get_task_count(proto::TASK_STATE_QUEUED));
-  context_.placement.sample_demand(now, sample.queued_task_count());
+  context_.placement.sample_demand(now, context_.state);
   sample.set_pick_count(context_.state.get_history().get_record().pick_count());
   if (samples_.size() > kMaxSampleCount) {
     samples_.pop_front();
@@ -223,11 +225,17 @@ proto::SiteStatus FleetMonitor::get_site_status(BrainTime now, std::size_t sampl
     proto::BrainSummary& brain = *status.add_brains();
     *brain.mutable_report() = std::move(load.report);
     brain.set_is_lost(load.is_lost);
-    brain.set_zone(
-        context_.placement.get_directory().find_brain(BrainId{brain.report().brain_id()})->zone);
+    brain.set_zone(context_.placement.find_brain(BrainId{brain.report().brain_id()})->zone);
   }
   for (proto::ZoneStatus& zone : context_.placement.get_zone_statuses()) {
     *status.add_zones() = std::move(zone);
+  }
+  for (const std::string& name : context_.config->list_pool_names()) {
+    proto::PoolStatus& pool = *status.add_pools();
+    pool.set_name(name);
+    pool.set_queued_task_count(count_labelled_tasks(context_.state.get_tasks(), name));
+    const ModeCounts counts = pool_counts_.contains(name) ? pool_counts_.at(name) : ModeCounts{};
+    pool.mutable_robot_counts()->Add(counts.begin(), counts.end());
   }
   status.mutable_history()->Add(
       samples_.end() - static_cast<std::ptrdiff_t>(std::min(sample_count, samples_.size())),
@@ -399,6 +407,14 @@ proto::RobotStatus FleetMonitor::describe_robot(BrainTime now, RobotId robot_id,
   status.set_path_fault(get_path_fault(status.mode(), view.reason, view.link));
   status.set_sdk_version(robot.sdk_version());
   status.set_labels(robot.labels());
+  status.set_pool(robot.pool());
+  status.set_enrolled_pool(robot.has_enrolled_pool() ? robot.enrolled_pool() : robot.pool());
+  status.set_is_pool_unknown(!context_.config->has_pool(robot.pool()));
+  if (const BrainView* owner = context_.placement.find_owner(now, robot_id);
+      owner != nullptr && owner->report) {
+    status.set_is_layout_excluded(is_layout_excluded(now, *owner, robot_id));
+    status.set_model_version(owner->report->model_version());
+  }
   if (const proto::Task* task = context_.state.get_tasks().find_robot_task(robot_id)) {
     status.set_task_id(task->id());
   }

@@ -86,6 +86,7 @@ class FleetMonitor {
   // The views in any other mode than cloud. They are few, and are the ones that operators list.
   std::set<RobotId> exceptional_robot_ids_;
   ModeCounts site_counts_{};
+  std::map<std::string, ModeCounts> pool_counts_;
   std::uint32_t quarantined_robot_count_ = 0;
   std::uint32_t suspended_robot_count_ = 0;
   std::map<std::string, AccessPointView> access_points_;

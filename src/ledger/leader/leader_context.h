@@ -4,8 +4,8 @@
 
 #include "config/cluster_config.h"
 #include "ledger/leader/command_queue.h"
+#include "ledger/leader/pool_placements.h"
 #include "ledger/leader/robot_availability.h"
-#include "ledger/placement/placement.h"
 #include "ledger/state/site_state.h"
 #include "protocol/grant.h"
 
@@ -21,7 +21,7 @@ struct LeaderContext {
   SiteHost& host;
   const GrantAuthority& grant_authority;
   CommandQueue commands;
-  Placement placement;
+  PoolPlacements placement;
   RobotAvailability availability{state};
 };
 

@@ -21,7 +21,7 @@ bool is_unanswered(const proto::SyncRequest& sync) {
 
 // A brain that has left the configuration, or whose name has not resolved, can have no grant.
 const BrainConfig* find_addressable_brain(const LeaderContext& context, BrainId brain_id) {
-  const BrainConfig* brain = context.placement.get_directory().find_brain(brain_id);
+  const BrainConfig* brain = context.placement.find_brain(brain_id);
   return brain != nullptr && !brain->lacks_robot_endpoint() ? brain : nullptr;
 }
 
@@ -131,6 +131,7 @@ void add_missing_grants(const LeaderContext& context, RobotId robot_id, std::uin
 
 void mirror_leases(BrainTime now, LeaderContext& context, RobotId robot_id) {
   const proto::RobotRecord& robot = context.state.get_robots().get_robot(robot_id);
+  context.placement.set_robot_pool(now, robot_id, robot.pool());
   context.placement.set_robot_brains(now, robot_id,
                                      {get_brain_id(robot.owner()), get_brain_id(robot.standby())});
 }

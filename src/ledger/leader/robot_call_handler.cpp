@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "config/pools.h"
 #include "fleetbrain/outcome_details.h"
 #include "ledger/leader/lease_planning.h"
 #include "ledger/leader/robot_knowledge.h"
@@ -58,7 +59,8 @@ bool is_well_formed(const proto::RobotCall& call) {
   if (call.has_boot_request()) {
     return call.boot_request().nonce().size() == kNonceBytes &&
            is_valid_sdk_version(call.boot_request().sdk_version()) &&
-           is_label_set(call.boot_request().labels());
+           is_label_set(call.boot_request().labels()) &&
+           (call.boot_request().pool().empty() || is_valid_name(call.boot_request().pool()));
   }
   const proto::SyncRequest& sync = call.sync_request();
   return get_sync_boot_count(sync) != 0 && sync.outcomes_size() <= kMaxOutcomeCount &&
@@ -77,6 +79,20 @@ bool has_change(const proto::RobotOperation& operation) {
   return !operation.outcomes().empty() || operation.has_lease_change() ||
          operation.has_started_attempt() || operation.has_release() || operation.claims_task() ||
          operation.has_report() || !operation.labels().empty();
+}
+
+// For a robot that has booted before the cluster had named pools.
+void plan_pool_label(const LeaderContext& context, proto::RobotOperation& operation) {
+  if (!context.config->has_named_pools() ||
+      context.commands.get_ledger_version() < kLedgerVersion5) {
+    return;
+  }
+  const auto& robot = context.state.get_robots().get_robot(RobotId{operation.robot_id()});
+  std::string labels = replace_pool_label(
+      operation.labels().empty() ? robot.labels() : operation.labels(), robot.pool());
+  if (labels != robot.labels()) {
+    operation.set_labels(std::move(labels));
+  }
 }
 
 }  // namespace
@@ -144,12 +160,21 @@ void RobotCallHandler::handle_boot(BrainTime now, const proto::RobotCall& call,
       robot.boot_count() != call.boot_request().expected_boot_count()) {
     return callback(now, make_boot_response(call));
   }
+  const std::string& pool = call.boot_request().pool();
+  if (!pool.empty() && context_.commands.get_ledger_version() < kLedgerVersion5) {
+    return callback(now, make_error_response(LedgerResponse::STATUS_CONFLICT,
+                                             fmt::format("pool={} needs ledger_version=5", pool)));
+  }
+  context_.placement.set_robot_pool(now, robot_id, pool);
   proto::Operation operation;
   proto::BootOperation& boot = *operation.mutable_boot_robot();
   boot.set_robot_id(robot_id.value);
   boot.set_key_generation(call.key_generation());
   boot.set_secret_number(call.secret_number());
   *boot.mutable_request() = call.boot_request();
+  if (context_.config->has_named_pools() || !pool.empty()) {
+    boot.mutable_request()->set_labels(replace_pool_label(boot.request().labels(), pool));
+  }
   *boot.mutable_lease_change() = plan_boot_leases(now, context_, robot_id);
   context_.commands.submit_operation(operation,
                                      defer_reply(now, call, {}, {}, std::move(callback)));
@@ -174,6 +199,7 @@ void RobotCallHandler::handle_sync(BrainTime now, const proto::RobotCall& call,
     dispatcher_.record_sync(call);
     advice.moves_to_standby = plan_sync_leases(now, context_, call, plan);
     plan_attempt(now, sync, plan);
+    plan_pool_label(context_, plan);
     advice.has_waiting_task = can_wake_up(sync) && dispatcher_.plan_wake_up(now, robot_id);
   }
   const bool skips_boot =

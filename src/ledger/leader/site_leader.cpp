@@ -38,7 +38,7 @@ SiteLeader::SiteLeader(BrainTime now, std::uint64_t term,
                .grant_authority = grant_authority,
                .commands =
                    CommandQueue(host, state.get_history().get_record(), record, random_seed),
-               .placement = Placement(now, config, site_id, random_seed)},
+               .placement = PoolPlacements(now, config, site_id, random_seed)},
       timers_(context_),
       monitor_(context_, quarantines_, dispatcher_),
       robots_(context_, timers_, monitor_, dispatcher_),
@@ -55,7 +55,8 @@ void SiteLeader::handle_request(BrainTime now, const LedgerRequest& request,
     handle_load_report(now, request.load_report(), std::move(callback));
   } else if (request.has_capacity_offer()) {
     LedgerResponse response;
-    *response.mutable_load_report_reply() = context_.placement.handle_capacity_offer(now);
+    *response.mutable_load_report_reply() =
+        context_.placement.handle_capacity_offer(now, request.capacity_offer());
     callback(now, std::move(response));
   } else if (context_.commands.is_full()) {
     callback(now, make_error_response(LedgerResponse::STATUS_OVERLOADED,
@@ -110,7 +111,6 @@ void SiteLeader::handle_load_report(BrainTime now, const proto::LoadReport& repo
     reply = context_.placement.handle_load_report(now, report);
   }
   quarantines_.exchange_quarantines(now, context_.state.get_robots(), report, reply);
-  dispatcher_.list_waiting_robots(now, report, reply);
   reply.set_revocation_version(context_.state.get_history().get_record().revocation_version());
   if (reply.revocation_version() != report.revocation_version()) {
     for (const auto& [robot_id, key_generation] : context_.state.get_robots().get_revocations()) {
@@ -153,7 +153,7 @@ void SiteLeader::handle_client_request(BrainTime now, const LedgerRequest& reque
     case LedgerRequest::kResolveTask:
       return resolve_task(now, request, std::move(callback));
     case LedgerRequest::kSetRobotAccess:
-      return set_robot_access(request, std::move(callback));
+      return set_robot_access(now, request, std::move(callback));
     case LedgerRequest::kRecordAction:
       return record_action(request, std::move(callback));
     case LedgerRequest::kListExpiredTasks:
@@ -281,19 +281,28 @@ void SiteLeader::resolve_task(BrainTime now, const LedgerRequest& call, LedgerCa
   context_.commands.submit_operation(operation, std::move(callback));
 }
 
-void SiteLeader::set_robot_access(const LedgerRequest& call, LedgerCallback callback) {
+void SiteLeader::set_robot_access(BrainTime now, const LedgerRequest& call,
+                                  LedgerCallback callback) {
   const proto::RobotAccessRequest& request = call.set_robot_access();
   proto::Operation operation = make_operation(call);
   *operation.mutable_set_robot_access() = request;
+  if (context_.commands.get_ledger_version() < kLedgerVersion5) {
+    if (!request.pool().empty()) {
+      return callback(now, make_error_response(
+                               LedgerResponse::STATUS_CONFLICT,
+                               "a pool needs ledger_version=5; upgrade every replica of the site"));
+    }
+    operation.mutable_set_robot_access()->clear_pool();
+  }
   context_.commands.submit_operation(
       operation, [this, robot_id = RobotId{request.robot_id()}, callback = std::move(callback)](
-                     BrainTime now, const LedgerResponse& result) {
+                     BrainTime time, const LedgerResponse& result) {
         if (!is_ok(result)) {
-          return callback(now, result);
+          return callback(time, result);
         }
-        mirror_leases(now, context_, robot_id);
-        monitor_.refresh_robot(now, robot_id);
-        callback(now, monitor_.get_robot_status(now, robot_id));
+        mirror_leases(time, context_, robot_id);
+        monitor_.refresh_robot(time, robot_id);
+        callback(time, monitor_.get_robot_status(time, robot_id));
       });
 }
 

@@ -33,7 +33,7 @@ class SiteLeader {
   void change_tasks(BrainTime now, const proto::LedgerRequest& call, LedgerCallback callback);
   void resume_site(BrainTime now, const proto::LedgerRequest& call, LedgerCallback callback);
   void resolve_task(BrainTime now, const proto::LedgerRequest& call, LedgerCallback callback);
-  void set_robot_access(const proto::LedgerRequest& call, LedgerCallback callback);
+  void set_robot_access(BrainTime now, const proto::LedgerRequest& call, LedgerCallback callback);
   void release_robot(BrainTime now, RobotId robot_id, const LedgerCallback& callback);
   void record_action(const proto::LedgerRequest& call, LedgerCallback callback);
   void handle_retention_request(BrainTime now, const proto::LedgerRequest& call,

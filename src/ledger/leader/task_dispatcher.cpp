@@ -237,13 +237,6 @@ TaskCandidate TaskDispatcher::describe_candidate(RobotId robot_id,
   if (!excludes_shared_queue) {
     visit_label_subsets(tasks.get_shared_queues(), candidate.labels, add_queue);
   }
-  if (candidate.has_pinned_task && first_key) {
-    candidate.is_shared_task_first = true;
-    visit_label_subsets(tasks.get_pinned_queues().at(robot_id).by_labels, candidate.labels,
-                        [&](const std::string&, const auto& queue) {
-                          candidate.is_shared_task_first &= *first_key < queue.begin()->first;
-                        });
-  }
   return candidate;
 }
 

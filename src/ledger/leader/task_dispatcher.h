@@ -30,11 +30,6 @@ class TaskDispatcher {
   // Call it once an operation with claims_task has been applied, or has failed.
   void finish_claim(BrainTime now, RobotId robot_id);
 
-  void list_waiting_robots(BrainTime now, const proto::LoadReport& report,
-                           proto::LoadReportReply& reply) const {
-    leveler_.list_waiting_robots(now, report, reply);
-  }
-
   // Makes idle robots sync at once for the tasks that would otherwise wait for a periodic sync.
   void prompt_idle_robots(BrainTime now);
   [[nodiscard]] BrainTime get_next_deadline() const;

@@ -102,6 +102,13 @@ class Placement::Implementation {
     pool_.refresh_loads(now);
     const RobotBrains brains = robots_[robot_id].brains;
     JointCompatibility& joints = robots_[robot_id].joints;
+    // An owner that has restarted in another pool refuses the robot, and no longer reports here.
+    if (failure_report.has_joint_mismatch && brains.owner &&
+        (!pool_.get_brain(now, *brains.owner).is_allowed() ||
+         PoolView::is_lost(now, pool_.get_brain(now, *brains.owner)))) {
+      joints = {};
+      return replace_owner(now, robot_id, {.owner = brains.owner}, failure_report);
+    }
     if (!brains.owner) {
       joints = {};
     } else if (failure_report.has_joint_mismatch) {

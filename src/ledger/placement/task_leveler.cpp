@@ -59,44 +59,12 @@ double compute_link_pressure(const proto::LinkReport& link) {
 
 bool TaskLeveler::has_task_capacity(BrainTime now, const BrainView& owner,
                                     const TaskCandidate& candidate) {
-  if (is_layout_excluded(now, owner, candidate.robot_id)) {
-    request_layout_change(now, owner, candidate);
-    return false;
-  }
-  const bool is_changing_layouts =
-      owner.report && !PoolView::is_lost(now, owner) && owner.report->is_changing_layouts();
-  return !is_changing_layouts && request_slot(now, owner, candidate);
+  return !is_layout_excluded(now, owner, candidate.robot_id) && request_slot(now, owner, candidate);
 }
 
 bool TaskLeveler::has_served_candidate(BrainTime now, const TaskCandidate& candidate) const {
   const auto served = served_candidate_times_.find(candidate.task_labels);
   return served != served_candidate_times_.end() && now < served->second + kSyncInterval;
-}
-
-// A change leaves robots idle until the running tasks have ended. For a task that any robot can
-// take, it is therefore requested only if most of the site's robots on `owner` are excluded.
-bool TaskLeveler::request_layout_change(BrainTime now, const BrainView& owner,
-                                        const TaskCandidate& candidate) {
-  const proto::LoadReport& report = *owner.report;
-  const bool is_needed =
-      (candidate.has_pinned_task && !candidate.is_shared_task_first) ||
-      (candidate.shared_task_count > 0 && !has_served_candidate(now, candidate) &&
-       (!candidate.task_labels.empty() || report.task_robot_count() == 0 ||
-        std::cmp_greater(2 * report.excluded_robot_ids_size(), report.site_robot_count())));
-  if (is_needed) {
-    layout_request_expiry_times_[candidate.robot_id] = now + 2 * kSyncInterval;
-  }
-  return is_needed;
-}
-
-void TaskLeveler::list_waiting_robots(BrainTime now, const proto::LoadReport& report,
-                                      proto::LoadReportReply& reply) const {
-  for (const std::uint32_t robot_id : report.excluded_robot_ids()) {
-    if (const auto entry = layout_request_expiry_times_.find(RobotId{robot_id});
-        entry != layout_request_expiry_times_.end() && now < entry->second) {
-      reply.add_waiting_robot_ids(robot_id);
-    }
-  }
 }
 
 bool TaskLeveler::request_slot(BrainTime now, const BrainView& owner,
@@ -177,8 +145,8 @@ bool TaskLeveler::select_candidate(BrainTime now, const BrainView& owner,
 bool TaskLeveler::select_shed_candidate(BrainTime now, const BrainView& owner,
                                         const TaskCandidate& candidate) {
   expire_wake_ups(now);
-  const bool is_excluded = is_layout_excluded(now, owner, candidate.robot_id);
-  if (is_excluded && !request_layout_change(now, owner, candidate)) {
+  // A layout displaces another one only while that has no task.
+  if (is_layout_excluded(now, owner, candidate.robot_id) && owner.report->task_robot_count() > 0) {
     return false;
   }
   if (wake_ups_.contains(candidate.robot_id)) {
@@ -202,7 +170,6 @@ bool TaskLeveler::select_shed_candidate(BrainTime now, const BrainView& owner,
 void TaskLeveler::record_claim(BrainTime now, BrainView& owner, RobotId robot_id,
                                std::string_view task_labels) {
   wake_ups_.erase(robot_id);
-  layout_request_expiry_times_.erase(robot_id);
   std::erase_if(reservations_[owner.id], [&](const Reservation& entry) {
     return entry.key == Reservation::Key(robot_id) ||
            entry.key == Reservation::Key(std::string(task_labels));

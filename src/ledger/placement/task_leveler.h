@@ -26,7 +26,6 @@ struct TaskCandidate {
   RobotId robot_id;
   double link_pressure = 0;  // See compute_link_pressure.
   bool has_pinned_task = false;
-  bool is_shared_task_first = false;  // Set if its pinned tasks are queued behind a shared one.
   std::size_t shared_task_count = 0;  // Unclaimed tasks without a pin, whose labels the robot has.
   std::string_view labels;
   // Those of the first such task. Only robots that have them compete with this candidate.
@@ -51,9 +50,6 @@ class TaskLeveler {
   // `task_labels` are those of the shared task that the robot claims.
   void record_claim(BrainTime now, BrainView& owner, RobotId robot_id,
                     std::string_view task_labels = {});
-  // Sets reply.waiting_robot_ids.
-  void list_waiting_robots(BrainTime now, const proto::LoadReport& report,
-                           proto::LoadReportReply& reply) const;
 
  private:
   struct Rejection {
@@ -74,8 +70,6 @@ class TaskLeveler {
   };
 
   [[nodiscard]] bool has_served_candidate(BrainTime now, const TaskCandidate& candidate) const;
-  // For a candidate whose layout `owner` has excluded: true if a task needs a change of layouts.
-  bool request_layout_change(BrainTime now, const BrainView& owner, const TaskCandidate& candidate);
   // A refused task with a pin or labels reserves the next free slot, because the robot that frees
   // a slot would take it again.
   bool request_slot(BrainTime now, const BrainView& owner, const TaskCandidate& candidate);
@@ -91,7 +85,6 @@ class TaskLeveler {
   std::deque<Rejection> rejections_;    // Candidates that got no task, oldest first.
   std::map<RobotId, WakeUp> wake_ups_;  // Of selected shed robots, until their claims.
   std::map<BrainId, std::vector<Reservation>> reservations_;  // Oldest first.
-  std::map<RobotId, BrainTime> layout_request_expiry_times_;
 };
 
 }  // namespace fleetbrain

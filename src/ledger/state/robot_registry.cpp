@@ -144,6 +144,7 @@ bool RobotRegistry::boot_robot(const proto::BootOperation& operation, std::uint3
   robot.set_boot_nonce(operation.request().nonce());
   robot.set_sdk_version(operation.request().sdk_version());
   robot.set_labels(operation.request().labels());
+  robot.set_pool(operation.request().pool());
   robot.set_secret_number(operation.secret_number());
   robot.set_boot_key_generation(std::max(robot.boot_key_generation(), operation.key_generation()));
   clear_leases(robot);
@@ -211,6 +212,10 @@ bool RobotRegistry::set_robot_access(const proto::RobotAccessRequest& request) {
     }
   }
   robot.set_is_disabled(request.is_disabled());
+  if (request.has_pool()) {
+    robot.set_enrolled_pool(request.pool());
+    robot.set_pool(robot.boot_count() == 0 ? request.pool() : robot.pool());
+  }
   write_robot(robot_id);
   return revokes_key;
 }

@@ -98,6 +98,12 @@ Result<> parse_value(std::string_view key, std::string_view value, RobotCredenti
   if (key == "brains") {
     return parse_seeds(value, credentials);
   }
+  if (key == "pool") {
+    credentials.pool = unquote_value(value);
+    return is_valid_name(credentials.pool)
+               ? Result<>()
+               : Error{R"(expected a name of 1 to 64 letters, digits, "_" and "-")"};
+  }
   return Error{"unknown key"};
 }
 
@@ -122,7 +128,8 @@ std::string format_robot_credentials(const RobotCredentials& credentials) {
          std::to_string(kVersion) + "\nsite_id = " + std::to_string(identity.site_id.value) +
          "\nrobot_id = " + std::to_string(identity.robot_id.value) +
          "\nkey_generation = " + std::to_string(identity.key_generation) + "\nkey = \"" +
-         format_key(credentials.key) + "\"\nbrains = [" + brains + "]\n";
+         format_key(credentials.key) + "\"\nbrains = [" + brains + "]\n" +
+         (credentials.pool.empty() ? "" : "pool = \"" + credentials.pool + "\"\n");
 }
 
 Result<RobotCredentials> parse_robot_credentials(std::string_view text) {

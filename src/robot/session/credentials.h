@@ -17,6 +17,7 @@ struct RobotCredentials {
   // The robot ports of some brains, for reaching the ledger without a grant. Not empty.
   std::vector<Endpoint> seed_endpoints;
   std::vector<std::string> seed_names;  // Further seeds, as "HOST:PORT" with a host name.
+  std::string pool;                     // Empty for the default pool.
 };
 
 // The credentials file is a subset of TOML, with one `key = value` on each line:
@@ -26,6 +27,8 @@ struct RobotCredentials {
 //   key_generation = 0
 //   key = "<64 hexadecimal digits>"
 //   brains = ["10.0.0.1:7400", "brain-2.example:7400"]
+//   pool = "suction"
+// The default pool has no `pool` key. An SDK without pools refuses a file that has one.
 std::string format_robot_credentials(const RobotCredentials& credentials);
 // Blocks on the resolver if `brains` holds only host names. An Error names the line and the key.
 Result<RobotCredentials> parse_robot_credentials(std::string_view text);

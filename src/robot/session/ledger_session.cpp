@@ -320,6 +320,7 @@ void LedgerSession::handle_timeout(RobotTime now) {
     journal_.get_coverage().fill_boot_request(*message.mutable_boot_request());
     message.mutable_boot_request()->set_nonce(boot_nonce_);
     message.mutable_boot_request()->set_labels(*make_label_set(context_.options.labels));
+    message.mutable_boot_request()->set_pool(context_.pool);
     message.mutable_boot_request()->set_expected_boot_count(expected_boot_count_.value);
     journal_.fill_known_membership(*message.mutable_boot_request());
   } else {

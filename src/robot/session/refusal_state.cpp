@@ -35,8 +35,9 @@ std::string describe_refusal(const proto::GoLocal& message,
   std::string text = Reason::Reason_IsValid(message.reason())
                          ? Reason::Reason_Name(message.reason())
                          : "reason " + std::to_string(message.reason());
-  const std::string detail =
-      message.policy_joints().empty() ? message.detail() : describe_joint_mismatch(message, joints);
+  const std::string mismatch =
+      message.policy_joints().empty() ? "" : describe_joint_mismatch(message, joints);
+  const std::string& detail = mismatch.empty() ? message.detail() : mismatch;
   if (!detail.empty()) {
     text += ": " + detail.substr(0, kMaxRefusalBytes);
   }

@@ -18,7 +18,7 @@ constexpr Duration kSensorCheckInterval = 1s;
 RequestEncoder::RequestEncoder(const SessionContext& context, ChunkPublisher& publisher)
     : context_(context),
       publisher_(publisher),
-      joint_fingerprint_(compute_joint_fingerprint(context.options.joints)) {}
+      joint_fingerprint_(compute_joint_fingerprint(context.options.joints, context.pool)) {}
 
 Result<> RequestEncoder::encode_request(ChunkHeader& header, const MotionSnapshot& snapshot,
                                         std::size_t byte_budget, Duration turnaround,

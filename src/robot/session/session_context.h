@@ -14,6 +14,7 @@ struct SessionContext {
   GrantManager& leases;
   AttemptTracker& attempts;
   RobotCounters& counters;
+  std::string pool{};  // See RobotCredentials.
 };
 
 }  // namespace fleetbrain

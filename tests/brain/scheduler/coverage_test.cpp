@@ -32,18 +32,6 @@ class CoverageTest : public testing::Test, public BrainHarness {
       robots.back().tensor_size = 1 + index % layout_count;
     }
   }
-  // Lists `robot_id` in waiting_robot_ids for `duration`, and returns the newest load report.
-  proto::LoadReport report_waiting_task(std::uint32_t robot_id, Duration duration) {
-    proto::LedgerResponse response;
-    response.set_status(proto::LedgerResponse::STATUS_OK);
-    response.mutable_load_report_reply()->add_waiting_robot_ids(robot_id);
-    for (const BrainTime end_time = now + duration; now < end_time; run_for(250ms)) {
-      for (const auto& [request_id, request] : std::exchange(ledger_requests, {})) {
-        core->handle_ledger_response(now, request_id, response);
-      }
-    }
-    return get_load_report();
-  }
   [[nodiscard]] proto::LoadReport get_load_report() const {
     for (const auto& [request_id, request] : std::views::reverse(ledger_requests)) {
       if (request.site_id() == 0) {
@@ -81,47 +69,16 @@ TEST_F(CoverageTest, LayoutOfARobotWithATaskPrecedesALargerIdleOne) {
   EXPECT_GT(robots[3].chunk_count, 0);
 }
 
-TEST_F(CoverageTest, LayoutWithAWaitingTaskIsSelectedOnceTheRunningTasksHaveEnded) {
+TEST_F(CoverageTest, ExcludedLayoutIsReportedAndDoesNotDisturbARunningTask) {
   start_conflicting_layouts();
   robots[0].has_task = true;
   run_for(5s);
-  const std::uint32_t robot_id = robots[3].identity.robot_id.value;
   ASSERT_EQ(get_load_report().excluded_robot_ids_size(), 1);
-  EXPECT_EQ(get_load_report().excluded_robot_ids(0), robot_id);
-  EXPECT_FALSE(get_load_report().is_changing_layouts());
-
+  EXPECT_EQ(get_load_report().excluded_robot_ids(0), robots[3].identity.robot_id.value);
   reset_counts();
-  EXPECT_TRUE(report_waiting_task(robot_id, 5s).is_changing_layouts());
+  run_for(5s);
   EXPECT_EQ(robots[0].go_local_count, 0);
   EXPECT_EQ(robots[3].chunk_count, 0);
-
-  robots[0].has_task = false;
-  const proto::LoadReport report = report_waiting_task(robot_id, 1750ms);
-  EXPECT_FALSE(report.is_changing_layouts());
-  EXPECT_EQ(report.excluded_robot_ids_size(), 3);
-  EXPECT_GT(robots[3].chunk_count, 0);
-}
-
-TEST_F(CoverageTest, LayoutChangeEndsWhenNoTaskWaits) {
-  start_conflicting_layouts();
-  robots[0].has_task = true;
-  run_for(5s);
-  ASSERT_TRUE(report_waiting_task(robots[3].identity.robot_id.value, 1s).is_changing_layouts());
-  run_for(1s);
-  EXPECT_FALSE(get_load_report().is_changing_layouts());
-}
-
-TEST_F(CoverageTest, TaskThatNeverEndsStopsAssignmentsForABoundedTime) {
-  start_conflicting_layouts();
-  robots[0].has_task = true;
-  run_for(5s);
-  const std::uint32_t robot_id = robots[3].identity.robot_id.value;
-  EXPECT_TRUE(report_waiting_task(robot_id, 14s).is_changing_layouts());
-  EXPECT_FALSE(report_waiting_task(robot_id, 3s).is_changing_layouts());
-  run_for(5s);
-  EXPECT_FALSE(report_waiting_task(robot_id, 2s).is_changing_layouts());
-  EXPECT_TRUE(report_waiting_task(robot_id, 220s).is_changing_layouts());
-  EXPECT_FALSE(report_waiting_task(robot_id, 60s).is_changing_layouts());
 }
 
 TEST_F(CoverageTest, HeldRobotIsReportedWithTheLayoutOfItsNewestTask) {
@@ -269,16 +226,6 @@ TEST_F(CoverageTest, ProvenCapacityIsThatOfTheBatchSizesThatHaveRun) {
 }
 
 class CoverageKnownIssueTest : public CoverageTest {};
-
-// See journal/open/bug_interrupted_arm_stops_all_tasks.md.
-TEST_F(CoverageKnownIssueTest, TaskThatNeverEndsStarvesAnotherLayout) {
-  start_conflicting_layouts();
-  robots[0].has_task = true;
-  run_for(5s);
-  reset_counts();
-  report_waiting_task(robots[3].identity.robot_id.value, 320s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(robots[3].chunk_count, 0) << "starved", "starved");
-}
 
 // See journal/bugs/0.4.0/bug_drain_stops_slow_policy_arm.md.
 TEST_F(CoverageKnownIssueTest, MoveToACalibratingBrainStopsTheArm) {

@@ -1,11 +1,14 @@
-"""A task that is pinned to a shed robot still gets served (CTL-10).
+"""A task that is pinned to an arm with other tensors is served by its own pool (CTL-10).
 
 The policy takes 220 ms for a batch. Three arms work on a backlog of shared tasks, which take about
-4 s each. A fourth arm has a tensor of another shape, and gets a pinned task of the top priority.
+4 s each. A fourth arm has a tensor of another shape and a pool of its own, and gets a pinned task
+of the top priority.
 
-Control: its tensor has the same shape.
+Control: its tensor has the same shape, and it is in the default pool.
 """
 
+import json
+import sys
 import time
 
 import numpy as np
@@ -25,7 +28,21 @@ def compute_chunks(batch):
 serve_policy(compute_chunks)
 """,
 )
+with cluster.config_path.open("a") as config_file:
+    config_file.write(
+        '[pools.other.policy]\nkind = "python"\n'
+        f"python.command = {json.dumps([sys.executable, 'policy.py'])}\n"
+    )
 cluster.start_brains()
+if not IS_CONTROL:
+    cluster.start_process(
+        "joined-brain", cluster.project.binary_directory / "fleetbrain", "brain",
+        "--config", cluster.config_path, "--join", f"127.0.0.1:{cluster.base_port + 1}",
+        "--pool", "other",
+    )
+    cluster.run_command(
+        "robot", "enroll", "north", 3, "--pool", "other", "--output-directory", cluster.directory
+    )
 arms = start_picking_arms(cluster, 4, pick_distance=0.4)
 for robot_id, arm in enumerate(arms):
     element_count = 5 if robot_id == 3 and not IS_CONTROL else 4

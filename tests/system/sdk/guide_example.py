@@ -1,0 +1,34 @@
+"""Runs the shell examples of a page of docs/ as a user would."""
+
+import contextlib
+import os
+import re
+import signal
+import subprocess
+from pathlib import Path
+
+from local_cluster import BINARY_DIRECTORY, SOURCE_DIRECTORY, choose_base_port
+
+
+def run_guide_example(page_name: str, example_directory: str, directory: Path) -> str:
+    """Returns the output of the page's first example, which runs on free ports, and with
+    `directory` in place of `example_directory`."""
+    page = (SOURCE_DIRECTORY / "docs" / page_name).read_text()
+    script = re.findall(r"(?s)```sh\n(.*?)```", page)[0]
+    base_port = choose_base_port()
+    script = re.sub(r"\b740([01])\b", lambda match: str(base_port + int(match[1])), script)
+    script = script.replace("$PWD/build/release", str(BINARY_DIRECTORY.parent))
+    script = script.replace(example_directory, str(directory / "cluster"))
+    output_path, log_path = directory / "output.txt", directory / "log.txt"
+    with output_path.open("w") as output, log_path.open("w") as log:
+        process = subprocess.Popen(
+            ["bash", "-e", "-c", script], cwd=SOURCE_DIRECTORY, stdin=subprocess.DEVNULL,
+            stdout=output, stderr=log, start_new_session=True,
+            env={**os.environ, "PYTHONDONTWRITEBYTECODE": "1", "OPENBLAS_NUM_THREADS": "1"})
+        try:
+            status = process.wait(300)
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
+    assert status == 0, output_path.read_text() + log_path.read_text()
+    return output_path.read_text()
