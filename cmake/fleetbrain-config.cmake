@@ -6,10 +6,11 @@ find_dependency(Protobuf)
 find_dependency(PkgConfig)
 pkg_check_modules(sodium QUIET IMPORTED_TARGET libsodium)
 pkg_check_modules(turbojpeg QUIET IMPORTED_TARGET libturbojpeg)
-if(NOT TARGET PkgConfig::sodium OR NOT TARGET PkgConfig::turbojpeg)
+pkg_check_modules(vpx QUIET IMPORTED_TARGET vpx)
+if(NOT TARGET PkgConfig::sodium OR NOT TARGET PkgConfig::turbojpeg OR NOT TARGET PkgConfig::vpx)
   set(fleetbrain_FOUND FALSE)
   set(fleetbrain_NOT_FOUND_MESSAGE
-      "pkg-config did not find libsodium or libturbojpeg; install libsodium-dev and libturbojpeg0-dev")
+      "pkg-config did not find a library; install libsodium-dev, libturbojpeg0-dev and libvpx-dev")
   return()
 endif()
 

@@ -7,7 +7,7 @@ target_compile_features(fleetbrain_robot PUBLIC cxx_std_20)
 
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/fleetbrain)
 install(TARGETS fleetbrain_robot fleetbrain_protocol fleetbrain_robot_proto fleetbrain_motion
-        fleetbrain_common EXPORT fleetbrain-targets COMPONENT sdk)
+        fleetbrain_video fleetbrain_common EXPORT fleetbrain-targets COMPONENT sdk)
 install(EXPORT fleetbrain-targets NAMESPACE fleetbrain:: DESTINATION ${package_directory}
         COMPONENT sdk)
 install(DIRECTORY include/fleetbrain TYPE INCLUDE COMPONENT sdk PATTERN policy.h EXCLUDE)

@@ -46,7 +46,8 @@ set(CPACK_DEBIAN_SIMULATOR_PACKAGE_DEPENDS "fleetbrain (= ${PROJECT_VERSION}), l
 set(CPACK_DEBIAN_SDK_PACKAGE_NAME libfleetbrain-robot-dev)
 set(CPACK_DEBIAN_SDK_DESCRIPTION "The C++ runtime for a robot's control loop.")
 set(CPACK_DEBIAN_SDK_PACKAGE_SECTION libdevel)
-set(CPACK_DEBIAN_SDK_PACKAGE_DEPENDS "libprotobuf-dev, libsodium-dev, libturbojpeg0-dev, pkg-config")
+set(CPACK_DEBIAN_SDK_PACKAGE_DEPENDS
+    "libprotobuf-dev, libsodium-dev, libturbojpeg0-dev, libvpx-dev, pkg-config")
 
 set(CPACK_DEBIAN_PYTHON_PACKAGE_NAME python3-fleetbrain)
 set(CPACK_DEBIAN_PYTHON_DESCRIPTION "The API client, policy workers and robot bindings for Python.")

@@ -5,7 +5,7 @@
 function(fleetbrain_add_subdirectories parent)
   file(GLOB_RECURSE lists CONFIGURE_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/${parent}/CMakeLists.txt)
   if(FLEETBRAIN_SDK_ONLY)
-    list(FILTER lists INCLUDE REGEX "/(common|motion|protocol|robot)/CMakeLists.txt$")
+    list(FILTER lists INCLUDE REGEX "/(common|motion|protocol|robot|video)/CMakeLists.txt$")
   endif()
   foreach(list_file IN LISTS lists)
     get_filename_component(directory ${list_file} DIRECTORY)

@@ -121,7 +121,7 @@ class Cluster:
 
     def read_uplink_bytes(self) -> int:
         self.relay.connection.send(None)
-        return int(self.relay.connection.recv())
+        return int(self.relay.connection.recv()[0])
 
     def close(self) -> None:
         for brain_id in list(self.brains):

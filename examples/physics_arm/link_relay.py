@@ -25,7 +25,8 @@ class Link:
 def relay_packets(control: Connection, routes: dict[Address, Address], link: Link) -> None:
     """Serves one robot. `routes` maps each brain's advertised address to the one it listens on.
 
-    `control` receives whether the link is up, or None to ask for the bytes that the robot has sent.
+    `control` receives whether the link is up, or None to ask for the UDP payload bytes and the
+    number of packets that the robot has sent.
     """
     brain_addresses = {}
     for advertised_address, brain_address in routes.items():
@@ -34,7 +35,7 @@ def relay_packets(control: Connection, routes: dict[Address, Address], link: Lin
         brain_addresses[relay] = brain_address
     robot_address = None
     is_link_up = True
-    uplink_bytes = 0
+    uplink_bytes = uplink_packet_count = 0
     queue_end_time_s = 0.0
     queue: deque[tuple[float, socket.socket, bytes, Address]] = deque()  # By delivery time.
     while True:
@@ -46,7 +47,7 @@ def relay_packets(control: Connection, routes: dict[Address, Address], link: Lin
         for source in select.select([control, *brain_addresses], [], [], timeout_s)[0]:
             if source is control:
                 if (message := control.recv()) is None:
-                    control.send(uplink_bytes)
+                    control.send((uplink_bytes, uplink_packet_count))
                 else:
                     is_link_up = message
                 continue
@@ -55,6 +56,7 @@ def relay_packets(control: Connection, routes: dict[Address, Address], link: Lin
             if not is_downlink:
                 robot_address = sender
                 uplink_bytes += len(packet)
+                uplink_packet_count += 1
             if random.random() < link.loss_probability:
                 continue
             now_s = time.monotonic()

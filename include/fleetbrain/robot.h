@@ -30,8 +30,9 @@ struct RuntimeOptions {
       capture_sized_observation;
   // The Differentiated Services code point of the packets to brains, from 0 to 63.
   int dscp = 0;
-  // By default no image is compressed.
+  // By default no image is compressed. At most one of the two may name tensors.
   JpegOptions jpeg;
+  VideoOptions video{};
 };
 
 // Connects one arm's control loop to a fleetbrain cluster. The network and the disk are served by

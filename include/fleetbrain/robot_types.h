@@ -55,6 +55,13 @@ struct JpegOptions {
   int max_quality = 90;
 };
 
+// The same for video, which reaches the error of that JPEG quality with fewer bytes. A frame falls
+// below min_quality rather than exceed its budget. A brain without video gets JPEG.
+using VideoOptions = JpegOptions;
+
+// How a request carries the images that the options above name.
+enum class ImageEncoding : std::uint8_t { kRaw, kJpeg, kKeyFrame, kInterFrame };
+
 // One value per joint, in the order of RobotOptions::joints and in SI units.
 struct JointState {
   std::span<const double> positions;
@@ -182,7 +189,8 @@ struct RobotStatus {
   std::size_t observation_budget_bytes = 0;  // For the next request; 0 for no budget.
   // Of the newest request: its tensor data, and its JPEG quality or 0 if nothing was compressed.
   std::size_t observation_bytes = 0;
-  int jpeg_quality = 0;
+  int jpeg_quality = 0;  // For video, the JPEG quality that has about the same error.
+  ImageEncoding image_encoding = ImageEncoding::kRaw;
   std::uint64_t tick_count = 0;
   std::uint64_t fallback_tick_count = 0;
   std::size_t unsaved_outcome_count = 0;

@@ -60,7 +60,7 @@ Tensor convert_tensor(const std::string& name, py::handle value) {
 PythonRuntime::PythonRuntime(RobotOptions robot_options, RuntimeOptions runtime_options,
                              py::object fallback)
     : joint_count_(robot_options.joints.size()),
-      jpeg_options_(runtime_options.jpeg),
+      image_options_(get_image_options(runtime_options)),
       fallback_(std::move(fallback)) {
   runtime_options.fallback = fallback_.is_none() ? nullptr : static_cast<Fallback*>(this);
   runtime_options.capture_observation = [this](std::vector<Tensor>& tensors) {
@@ -204,7 +204,7 @@ std::vector<Tensor> PythonRuntime::convert_observation(const py::dict& values,
       readings.add_frame(now, value, tensor);
       tensor.capture_time = readings.is_stream() ? now : RobotTime::max();
     }
-    if (!is_compressible(jpeg_options_, tensor)) {
+    if (!is_compressible(image_options_, tensor)) {
       total_bytes += tensor.data.size();
     } else if (const Result<> result =
                    add_decoded_bytes(tensor, kMaxDecodedImageBytes, image_bytes);

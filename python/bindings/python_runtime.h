@@ -68,7 +68,7 @@ class PythonRuntime final : private Fallback {
   [[nodiscard]] std::span<const double> get_values(const NumpyArray& array, const char* name) const;
 
   std::size_t joint_count_;
-  JpegOptions jpeg_options_;
+  JpegOptions image_options_;
   pybind11::object fallback_;
   std::optional<std::thread::id> fallback_thread_id_;  // While the fallback function runs.
   int waiting_thread_count_ = 0;                       // Of those that found it running.

@@ -58,6 +58,11 @@ void bind_enumerations(py::module_& module) {
       .value("AUTOMATIC", ActivityMode::kAutomatic)
       .value("FORCE_IDLE", ActivityMode::kForceIdle)
       .value("FORCE_ACTIVE", ActivityMode::kForceActive);
+  py::enum_<ImageEncoding>(module, "ImageEncoding")
+      .value("RAW", ImageEncoding::kRaw)
+      .value("JPEG", ImageEncoding::kJpeg)
+      .value("KEY_FRAME", ImageEncoding::kKeyFrame)
+      .value("INTER_FRAME", ImageEncoding::kInterFrame);
   py::enum_<SessionState>(module, "SessionState")
       .value("BOOTING", SessionState::kBooting)
       .value("STARTING", SessionState::kStarting)
@@ -115,6 +120,7 @@ void bind_values(py::module_& module) {
       .def(py::init<std::vector<std::string>, int, int>(), "tensor_names"_a, py::kw_only(),
            "min_quality"_a = JpegOptions{}.min_quality,
            "max_quality"_a = JpegOptions{}.max_quality);
+  module.attr("VideoOptions") = module.attr("JpegOptions");
   py::class_<RobotTask>(module, "Task")
       .def_readonly("id", &RobotTask::id)
       .def_readonly("attempt", &RobotTask::attempt)
@@ -165,6 +171,7 @@ void bind_status(py::module_& module) {
       .def_readonly("observation_budget_bytes", &RobotStatus::observation_budget_bytes)
       .def_readonly("observation_bytes", &RobotStatus::observation_bytes)
       .def_readonly("jpeg_quality", &RobotStatus::jpeg_quality)
+      .def_readonly("image_encoding", &RobotStatus::image_encoding)
       .def_readonly("tick_count", &RobotStatus::tick_count)
       .def_readonly("fallback_tick_count", &RobotStatus::fallback_tick_count)
       .def_readonly("unsaved_outcome_count", &RobotStatus::unsaved_outcome_count)
@@ -177,7 +184,8 @@ std::unique_ptr<PythonRuntime> create_runtime(
     std::filesystem::path journal_path, double tick_period_s, double rate_hz, double horizon_s,
     std::string access_point, py::object fallback, double min_approach_opening, int dscp,
     std::size_t observation_bytes, std::optional<std::size_t> min_observation_bytes,
-    std::optional<JpegOptions> jpeg, std::vector<std::string> labels, bool grippers_share_item) {
+    std::optional<JpegOptions> jpeg, std::optional<VideoOptions> video,
+    std::vector<std::string> labels, bool grippers_share_item) {
   return std::make_unique<PythonRuntime>(
       RobotOptions{std::move(joints), convert_seconds(tick_period_s, "tick_period_s"), rate_hz,
                    convert_seconds(horizon_s, "horizon_s"), std::move(access_point),
@@ -186,7 +194,8 @@ std::unique_ptr<PythonRuntime> create_runtime(
       RuntimeOptions{.credentials_path = std::move(credentials_path),
                      .journal_path = std::move(journal_path),
                      .dscp = dscp,
-                     .jpeg = std::move(jpeg).value_or(JpegOptions{})},
+                     .jpeg = std::move(jpeg).value_or(JpegOptions{}),
+                     .video = std::move(video).value_or(VideoOptions{})},
       std::move(fallback));
 }
 
@@ -277,7 +286,8 @@ void bind_runtime(py::module_& module) {
            "access_point"_a = "", "fallback"_a = py::none(),
            "min_approach_opening"_a = defaults.min_approach_opening, "dscp"_a = 0,
            "observation_bytes"_a = 0, "min_observation_bytes"_a = py::none(), "jpeg"_a = py::none(),
-           "labels"_a = std::vector<std::string>(), "grippers_share_item"_a = false)
+           "video"_a = py::none(), "labels"_a = std::vector<std::string>(),
+           "grippers_share_item"_a = false)
       .def("compute_command", &PythonRuntime::compute_command, "positions"_a, "velocities"_a,
            "tick_time_s"_a = py::none())
       .def("set_observation", &PythonRuntime::set_observation, "tensors"_a,

@@ -70,6 +70,13 @@ class ActivityMode(_Enumeration):
     FORCE_ACTIVE: ClassVar["ActivityMode"]
 
 
+class ImageEncoding(_Enumeration):
+    RAW: ClassVar["ImageEncoding"]
+    JPEG: ClassVar["ImageEncoding"]
+    KEY_FRAME: ClassVar["ImageEncoding"]
+    INTER_FRAME: ClassVar["ImageEncoding"]
+
+
 class SessionState(_Enumeration):
     BOOTING: ClassVar["SessionState"]
     STARTING: ClassVar["SessionState"]
@@ -166,6 +173,7 @@ class Status:
     observation_budget_bytes: Final[int]
     observation_bytes: Final[int]
     jpeg_quality: Final[int]
+    image_encoding: Final[ImageEncoding]
     tick_count: Final[int]
     fallback_tick_count: Final[int]
     unsaved_outcome_count: Final[int]
@@ -181,6 +189,9 @@ class JpegOptions:
                  max_quality: int = 90) -> None: ...
 
 
+VideoOptions = JpegOptions
+
+
 class RobotRuntime:
     """The methods have the contracts of their namesakes in <fleetbrain/robot.h>."""
 
@@ -190,7 +201,8 @@ class RobotRuntime:
                  fallback: _Fallback | None = None, min_approach_opening: float = 0.5,
                  dscp: int = 0, observation_bytes: int = 0,
                  min_observation_bytes: int | None = None, jpeg: JpegOptions | None = None,
-                 labels: Sequence[str] = (), grippers_share_item: bool = False) -> None:
+                 video: VideoOptions | None = None, labels: Sequence[str] = (),
+                 grippers_share_item: bool = False) -> None:
         """Raises ValueError for an invalid option or file.
 
         `fallback` maps measured positions and velocities to target ones, on each tick without a
@@ -199,7 +211,7 @@ class RobotRuntime:
         threads wait in close and in the tick thread's methods, and raise RuntimeError after 1 s.
 
         The link sets Status.observation_budget_bytes between `min_observation_bytes` and
-        `observation_bytes`. Fit the tensors to it, or let `jpeg` do so.
+        `observation_bytes`. Fit the tensors to it, or let either `jpeg` or `video` do so.
         """
 
     def compute_command(self, positions: ArrayLike, velocities: ArrayLike,
@@ -213,7 +225,7 @@ class RobotRuntime:
     def set_observation(self, tensors: dict[str, NDArray[Any] | bytes],
                         capture_times_s: Mapping[str, float | None] = ...) -> None:
         """Copies the sensor data that requests carry from now on: at most 32 MiB of images that
-        JpegOptions names, and 1 MiB of other tensors.
+        `jpeg` or `video` names, and 1 MiB of other tensors.
 
         Images age from this call, as do other tensors once they have had ten values in quick
         succession. The rest stay valid. `capture_times_s` overrides that

@@ -20,6 +20,7 @@ std::size_t get_element_bytes(ElementType type) {
   switch (type) {
     case ElementType::kOpaque:
     case ElementType::kJpeg:
+    case ElementType::kVideo:
     case ElementType::kUint8:
     case ElementType::kBool:
       return 1;
@@ -31,8 +32,6 @@ std::size_t get_element_bytes(ElementType type) {
     case ElementType::kInt64:
     case ElementType::kFloat64:
       return 8;
-    case ElementType::kVideo:
-      break;
   }
   return 0;
 }
@@ -108,7 +107,7 @@ Result<> validate_tensor(const Tensor& tensor) {
   if (tensor.shape.size() > kMaxDimensionCount) {
     return make_error("has more than " + std::to_string(kMaxDimensionCount) + " dimensions");
   }
-  if (tensor.element_type == ElementType::kJpeg) {
+  if (is_compressed_image(tensor)) {
     const Result<ImageLayout> layout = parse_image_layout(tensor);
     return layout ? Result<>{} : layout.error();
   }

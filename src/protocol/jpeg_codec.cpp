@@ -17,6 +17,8 @@ using JpegHandle = std::unique_ptr<void, int (*)(tjhandle)>;
 
 bool is_channel_count(int extent) { return extent == 1 || extent == kColorChannelCount; }
 
+}  // namespace
+
 void interleave_channels(const ImageLayout& layout, std::string_view planes, std::string& output) {
   output.resize(planes.size());
   const std::size_t width = layout.width;
@@ -31,7 +33,24 @@ void interleave_channels(const ImageLayout& layout, std::string_view planes, std
   }
 }
 
-}  // namespace
+void separate_channels(const ImageLayout& layout, std::size_t row_index, const std::uint8_t* row,
+                       std::uint8_t* planes) {
+  const std::size_t width = layout.width;
+  for (int channel = 0; channel < kColorChannelCount; ++channel) {
+    std::uint8_t* const destination = planes + layout.get_planar_offset(row_index, channel);
+    for (std::size_t column = 0; column < width; ++column) {
+      destination[column] = row[column * kColorChannelCount + channel];
+    }
+  }
+}
+
+double convert_quality_to_scale(int quality) {
+  return quality < 50 ? 5000.0 / quality : std::max(200.0 - 2 * quality, 1.0);
+}
+
+int convert_scale_to_quality(double scale) {
+  return scale <= 1 ? 100 : static_cast<int>(scale > 100 ? 5000 / scale : (200 - scale) / 2);
+}
 
 std::string format_shape(const Tensor& tensor) {
   std::string shape;
@@ -46,8 +65,8 @@ Error make_image_error(const Tensor& tensor, const std::string& problem) {
 }
 
 Result<ImageLayout> parse_image_layout(const Tensor& tensor) {
-  if (tensor.element_type != ElementType::kUint8 && tensor.element_type != ElementType::kJpeg) {
-    return make_image_error(tensor, "is not an array of uint8, which JPEG compression requires");
+  if (tensor.element_type != ElementType::kUint8 && !is_compressed_image(tensor)) {
+    return make_image_error(tensor, "is not an array of uint8, which compression requires");
   }
   if (std::ranges::any_of(tensor.shape, [](std::uint32_t extent) {
         return extent == 0 || extent > kMaxJpegExtent;

@@ -7,7 +7,7 @@
 
 namespace fleetbrain {
 
-// Of all JPEG tensors of one observation.
+// Of all compressed images of one observation.
 inline constexpr std::size_t kMaxDecodedImageBytes = 32 << 20;
 
 inline constexpr int kColorChannelCount = 3;
@@ -30,11 +30,25 @@ struct ImageLayout {
   }
 };
 
+// Convert all rows of a planar array to RGB triples, and one row back.
+void interleave_channels(const ImageLayout& layout, std::string_view planes, std::string& output);
+void separate_channels(const ImageLayout& layout, std::size_t row_index, const std::uint8_t* row,
+                       std::uint8_t* planes);
+
+// libjpeg's jpeg_quality_scaling in percent, except that quality 100 has a positive scale.
+double convert_quality_to_scale(int quality);
+int convert_scale_to_quality(double scale);
+
 // Returns text such as "(224, 224, 3)".
 std::string format_shape(const Tensor& tensor);
 Error make_image_error(const Tensor& tensor, const std::string& problem);
 
-// Fails unless the tensor is of kUint8 or kJpeg, and has a shape that ElementType::kJpeg allows.
+inline bool is_compressed_image(const Tensor& tensor) {
+  return tensor.element_type == ElementType::kJpeg || tensor.element_type == ElementType::kVideo;
+}
+
+// Fails unless the tensor is of kUint8 or compressed, and has a shape that ElementType::kJpeg
+// allows.
 Result<ImageLayout> parse_image_layout(const Tensor& tensor);
 // Adds the size of the image as an array to `total_bytes`. Fails if that exceeds `max_bytes`.
 Result<> add_decoded_bytes(const Tensor& image, std::size_t max_bytes, std::size_t& total_bytes);

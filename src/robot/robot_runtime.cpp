@@ -58,7 +58,7 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
   // Starts every thread that the control loop depends on, so that a later limit cannot affect it.
   Result<> start_threads() {
     RETURN_IF_ERROR(journal_thread_.start_thread());
-    RETURN_IF_ERROR(observations_.start_thread());
+    RETURN_IF_ERROR(observations_.start_threads());
     Result<std::thread> thread = create_thread([this] { run_session(); });
     RETURN_IF_ERROR(thread);
     session_thread_ = *std::move(thread);
@@ -207,6 +207,7 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
     return validate_dscp(options_.dscp, observation_bytes);
   }
 
+  EncodedFrame take_frame() override { return observations_.take_frame(); }
   SensorFrame get_oldest_frame() const override { return observations_.get_oldest_frame(); }
 
   RuntimeOptions options_;
@@ -228,7 +229,7 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
 Result<std::unique_ptr<RobotRuntime>> RobotRuntime::start_runtime(RobotOptions robot_options,
                                                                   RuntimeOptions runtime_options) {
   RETURN_IF_ERROR(validate_robot_options(robot_options));
-  RETURN_IF_ERROR(validate_jpeg_options(runtime_options.jpeg));
+  RETURN_IF_ERROR(validate_image_options(runtime_options));
   const Result<RobotCredentials> credentials = read_credentials(runtime_options.credentials_path);
   RETURN_IF_ERROR(credentials);
   Result<JournalFile> journal_file = JournalFile::open_journal(runtime_options.journal_path);

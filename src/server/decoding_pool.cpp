@@ -13,6 +13,8 @@ constexpr std::size_t kMaxWorkerImageBytes = 1 << 30;
 // For each byte of a batch, there can be one in the queue, one in spare buffers, four in shared
 // memory and three in reference inputs. A progressive file needs six while it is decoded.
 constexpr std::size_t kMemoryBytesPerImageByte = 32;
+// The reference pictures of video. A robot's pictures take about as much as its decoded request.
+constexpr std::size_t kMemoryBytesPerPictureByte = 8;
 // A thread's stack and its allocator's arena count toward RLIMIT_DATA and RLIMIT_AS.
 constexpr std::size_t kMemoryBytesPerDecoder = 256 << 20;
 // With two, one robot's slow images do not block the others.
@@ -27,7 +29,8 @@ DecodingLimits compute_decoding_limits(std::size_t memory_limit_bytes, std::size
   return {
       std::clamp(std::min(core_count, memory_limit_bytes / kMemoryBytesPerDecoder),
                  kMinDecoderCount, kMaxDecoderCount),
-      std::min(kMaxWorkerImageBytes, memory_limit_bytes / kMemoryBytesPerImageByte / worker_count)};
+      std::min(kMaxWorkerImageBytes, memory_limit_bytes / kMemoryBytesPerImageByte / worker_count),
+      memory_limit_bytes / kMemoryBytesPerPictureByte};
 }
 
 DecodingPool::DecodingPool(const DecodingLimits& limits, std::size_t worker_count,
@@ -51,12 +54,26 @@ void DecodingPool::start_job(std::size_t decoder_index, DecodingJob job) {
   decoder.wakeup.notify_one();
 }
 
+Result<SharedTensors> DecodingPool::run_job(DecodingJob job, VideoDecoder& video_decoder) const {
+  if (job.frame == nullptr) {
+    return observation_decoder_.decode_tensors(std::move(job.tensors));
+  }
+  ObservationVideo video{video_decoder, job.frame->reference.get()};
+  Result<SharedTensors> tensors =
+      observation_decoder_.decode_tensors(std::move(job.tensors), &video);
+  if (tensors) {
+    job.frame->picture = std::make_shared<VideoPicture>(std::move(video.picture));
+  }
+  return tensors;
+}
+
 void DecodingPool::run_decoder(const std::stop_token& stop_token, std::size_t decoder_index) {
   pthread_setname_np(pthread_self(), "decoder");
   // It then preempts no thread when it wakes, such as one that holds the core's mutex.
   const sched_param parameters{};
   pthread_setschedparam(pthread_self(), SCHED_BATCH, &parameters);
   Decoder& decoder = decoders_[decoder_index];
+  VideoDecoder video_decoder;
   while (true) {
     std::unique_lock lock(decoder.mutex);
     const bool is_idle = !decoder.job;
@@ -66,8 +83,7 @@ void DecodingPool::run_decoder(const std::stop_token& stop_token, std::size_t de
     DecodingJob job = *std::exchange(decoder.job, std::nullopt);
     const Duration wakeup_delay = is_idle ? read_brain_clock() - decoder.start_time : 0ns;
     lock.unlock();
-    handle_completion_(decoder_index, observation_decoder_.decode_tensors(std::move(job.tensors)),
-                       wakeup_delay);
+    handle_completion_(decoder_index, run_job(std::move(job), video_decoder), wakeup_delay);
   }
 }
 

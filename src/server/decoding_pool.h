@@ -38,6 +38,7 @@ class DecodingPool {
     std::jthread thread;
   };
 
+  Result<SharedTensors> run_job(DecodingJob job, VideoDecoder& video_decoder) const;
   void run_decoder(const std::stop_token& stop_token, std::size_t decoder_index);
 
   ObservationDecoder observation_decoder_;

@@ -129,6 +129,7 @@ class LocalCluster:
         self.config_path = directory / "fleetbrain.toml"
         # For brains that have their own copy of the configuration.
         self.brain_config_paths: dict[int, Path] = {}
+        self.brain_arguments: dict[int, list[str]] = {}  # Further options of `fleetbrain brain`.
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         run_fleetbrain("init", directory, "--hosts", ",".join([self.host] * brain_count),
                        "--site", ",".join(sites), "--replicas", min(replica_count, brain_count),
@@ -172,7 +173,8 @@ class LocalCluster:
         process = self.processes[brain_id] = start_process(
             [self.binary_directory / "fleetbrain", "brain",
              "--config", self.brain_config_paths.get(brain_id, self.config_path),
-             "--id", brain_id, "--data-directory", self.get_data_directory(brain_id)],
+             "--id", brain_id, "--data-directory", self.get_data_directory(brain_id),
+             *self.brain_arguments.get(brain_id, [])],
             self.get_log_path(brain_id), environment)
         wait_until(lambda: process.poll() is not None or
                    self.send_request("GET", "/healthz", brain_id=brain_id).status == 200)

@@ -1,2 +1,2 @@
 find_package(JPEG REQUIRED)
-fleetbrain_add_library(image_policy fleetbrain::protocol JPEG::JPEG)
+fleetbrain_add_library(image_policy fleetbrain::video JPEG::JPEG)

@@ -113,14 +113,7 @@ class JpegDecoder {
     JSAMPLE* row = layout_.is_planar ? row_.data() : pixels + row_index * row_.size();
     jpeg_read_scanlines(&state_, &row, 1);
     if (layout_.is_planar) {
-      const std::size_t width = state_.output_width;
-      const JSAMPLE* const source = row;
-      for (int channel = 0; channel < kColorChannelCount; ++channel) {
-        JSAMPLE* const destination = pixels + layout_.get_planar_offset(row_index, channel);
-        for (std::size_t column = 0; column < width; ++column) {
-          destination[column] = source[column * kColorChannelCount + channel];
-        }
-      }
+      separate_channels(layout_, row_index, row, pixels);
     }
   }
 

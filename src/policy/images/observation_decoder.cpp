@@ -50,7 +50,7 @@ Result<std::size_t> ObservationDecoder::count_decoded_bytes(std::span<const Tens
   std::size_t array_bytes = 0;
   std::size_t opaque_bytes = 0;
   for (const Tensor& tensor : tensors) {
-    if (tensor.element_type == ElementType::kJpeg) {
+    if (is_compressed_image(tensor)) {
       RETURN_IF_ERROR(add_decoded_bytes(tensor, kMaxDecodedImageBytes, image_bytes));
     } else {
       (tensor.element_type == ElementType::kOpaque ? opaque_bytes : array_bytes) +=
@@ -62,7 +62,8 @@ Result<std::size_t> ObservationDecoder::count_decoded_bytes(std::span<const Tens
              : 0;
 }
 
-Result<SharedTensors> ObservationDecoder::decode_tensors(std::vector<Tensor> tensors) const {
+Result<SharedTensors> ObservationDecoder::decode_tensors(std::vector<Tensor> tensors,
+                                                         ObservationVideo* video) const {
   struct Observation {
     std::vector<Tensor> tensors;
     std::vector<std::size_t> image_indices;
@@ -78,12 +79,19 @@ Result<SharedTensors> ObservationDecoder::decode_tensors(std::vector<Tensor> ten
   observation->tensors = std::move(tensors);
   observation->spare_buffers = spare_buffers_;
   for (std::size_t index = 0; index < observation->tensors.size(); ++index) {
-    if (Tensor& tensor = observation->tensors[index]; tensor.element_type == ElementType::kJpeg) {
+    if (Tensor& tensor = observation->tensors[index]; is_compressed_image(tensor)) {
       const Result<ImageLayout> layout = parse_image_layout(tensor);
       RETURN_IF_ERROR(layout);
-      const Tensor jpeg =
+      const Tensor image =
           std::exchange(tensor, {.data = spare_buffers_->take_buffer(layout->get_byte_count())});
-      RETURN_IF_ERROR(decompress_image(jpeg, tensor));
+      if (image.element_type == ElementType::kJpeg) {
+        RETURN_IF_ERROR(decompress_image(image, tensor));
+      } else if (video != nullptr) {
+        RETURN_IF_ERROR(
+            video->decoder.decode_image(image, video->reference, video->picture, tensor));
+      } else {
+        return make_image_error(image, "is video, but its request has no frame field");
+      }
       observation->image_indices.push_back(index);
     }
   }

@@ -13,21 +13,22 @@ constexpr double kTargetBudgetFraction = 0.97;
 // The quantization scale is about proportional to the file size to the power of minus this.
 constexpr double kScaleExponent = 2;
 
-// libjpeg's jpeg_quality_scaling in percent, except that quality 100 has a positive scale.
-double convert_to_scale(int quality) {
-  return quality < 50 ? 5000.0 / quality : std::max(200.0 - 2 * quality, 1.0);
-}
-
-int convert_to_quality(double scale) {
-  return scale <= 1 ? 100 : static_cast<int>(scale > 100 ? 5000 / scale : (200 - scale) / 2);
-}
-
 }  // namespace
 
-Result<> validate_jpeg_options(const JpegOptions& options) {
+const JpegOptions& get_image_options(const RuntimeOptions& options) {
+  return options.video.tensor_names.empty() ? options.jpeg : options.video;
+}
+
+Result<> validate_image_options(const RuntimeOptions& runtime_options) {
+  const bool has_video = !runtime_options.video.tensor_names.empty();
+  if (has_video && !runtime_options.jpeg.tensor_names.empty()) {
+    return Error{"jpeg and video both name tensors, expected only one of them to"};
+  }
+  const JpegOptions& options = get_image_options(runtime_options);
   if (options.min_quality < 1 || options.min_quality > options.max_quality ||
       options.max_quality > 100) {
-    return Error{"jpeg has min_quality=" + std::to_string(options.min_quality) +
+    return Error{std::string(has_video ? "video" : "jpeg") +
+                 " has min_quality=" + std::to_string(options.min_quality) +
                  " and max_quality=" + std::to_string(options.max_quality) +
                  ", expected 1 <= min_quality <= max_quality <= 100"};
   }
@@ -39,10 +40,17 @@ bool is_compressible(const JpegOptions& options, const Tensor& tensor) {
          std::ranges::count(options.tensor_names, tensor.name) > 0;
 }
 
+std::size_t compute_image_budget(std::size_t byte_budget, std::size_t other_bytes) {
+  const std::size_t max_bytes =
+      byte_budget == 0 ? kMaxObservationBytes : std::min(byte_budget, kMaxObservationBytes);
+  return std::max(max_bytes, other_bytes + 1) - other_bytes;
+}
+
 int ImageCompressor::predict_quality(double image_budget, double exponent) const {
   const double size_ratio = image_bytes_ / (kTargetBudgetFraction * image_budget);
-  return std::clamp(convert_to_quality(convert_to_scale(quality_) * std::pow(size_ratio, exponent)),
-                    options_.min_quality, options_.max_quality);
+  return std::clamp(
+      convert_scale_to_quality(convert_quality_to_scale(quality_) * std::pow(size_ratio, exponent)),
+      options_.min_quality, options_.max_quality);
 }
 
 Result<> ImageCompressor::run_pass(std::span<const Tensor> tensors, std::span<Tensor> images) {
@@ -78,8 +86,7 @@ Result<int> ImageCompressor::compress_images(std::span<const Tensor> tensors,
     return 0;
   }
   images.resize(image_count);
-  const std::size_t max_bytes = byte_budget == 0 ? kMaxObservationBytes : byte_budget;
-  const auto image_budget = static_cast<double>(std::max(max_bytes, other_bytes + 1) - other_bytes);
+  const auto image_budget = static_cast<double>(compute_image_budget(byte_budget, other_bytes));
   quality_ = predict_quality(image_budget, kScaleExponent);
   RETURN_IF_ERROR(run_pass(tensors, images));
   // The gain doubles, which bounds the passes over an image whose size hardly follows its quality.

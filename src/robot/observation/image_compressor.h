@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "fleetbrain/robot_types.h"
+#include "fleetbrain/robot.h"
 #include "protocol/jpeg_codec.h"
 
 namespace fleetbrain {
@@ -10,15 +10,19 @@ namespace fleetbrain {
 // The tensor data that one request can carry.
 inline constexpr std::size_t kMaxObservationBytes = 1 << 20;
 
-Result<> validate_jpeg_options(const JpegOptions& options);
+// Returns options.video if it names a tensor, and otherwise options.jpeg.
+const JpegOptions& get_image_options(const RuntimeOptions& options);
+Result<> validate_image_options(const RuntimeOptions& options);
 // True if `options` allows the runtime to compress the tensor.
 bool is_compressible(const JpegOptions& options, const Tensor& tensor);
+// What an observation's `byte_budget`, which is 0 for none, leaves for its images. Above 0.
+std::size_t compute_image_budget(std::size_t byte_budget, std::size_t other_bytes);
 
 // Fits successive observations to their byte budgets, with one JPEG quality for all images of an
 // observation. Each starts from the quality that the previous one suggests, so most take one pass.
 class ImageCompressor {
  public:
-  // `options` must pass validate_jpeg_options.
+  // `options` must pass validate_image_options.
   explicit ImageCompressor(JpegOptions options) : options_(std::move(options)) {}
 
   // Stores in `images` a tensor of kJpeg for each compressible tensor, in order, and returns their

@@ -18,6 +18,11 @@ constexpr Duration kTickPollInterval = 1ms;
 
 }  // namespace
 
+Result<> ObservationPipeline::start_threads() {
+  RETURN_IF_ERROR(video_encoder_.start_threads(options_.video.tensor_names.size()));
+  return get_image_options(options_).tensor_names.empty() ? Result<>() : job_thread_.start_thread();
+}
+
 bool ObservationPipeline::prepare_observation(RobotTime now, const UpcomingRequest& request) {
   if (request.is_task_pending &&
       (options_.capture_observation || options_.capture_sized_observation)) {
@@ -25,7 +30,7 @@ bool ObservationPipeline::prepare_observation(RobotTime now, const UpcomingReque
     return false;
   }
   deadline_ = RobotTime::max();
-  if (options_.jpeg.tensor_names.empty()) {
+  if (get_image_options(options_).tensor_names.empty()) {
     return true;
   }
   if (job_.valid()) {
@@ -37,7 +42,9 @@ bool ObservationPipeline::prepare_observation(RobotTime now, const UpcomingReque
   // The request can have been postponed or skipped. No job starts before its lead time, so twice
   // that time tolerates a wake-up that is late by as much as a new job would take.
   const bool is_fresh = std::max(now, request.send_time) - finish_time_ <= 2 * lead_time_;
-  if (!is_fresh || request.scene_version != scene_version_ ||
+  const bool is_decodable =
+      options_.video.tensor_names.empty() || request.encoding.generation == encoding_generation_;
+  if (!is_fresh || !is_decodable || request.scene_version != scene_version_ ||
       request.attempt_number != attempt_number_) {
     prepared_observation_.reset();
   }
@@ -54,6 +61,7 @@ bool ObservationPipeline::prepare_observation(RobotTime now, const UpcomingReque
 void ObservationPipeline::start_job(RobotTime now, const UpcomingRequest& request) {
   scene_version_ = request.scene_version;
   attempt_number_ = request.attempt_number;
+  encoding_generation_ = request.encoding.generation;
   start_time_ = now;
   if (const Result<> result = call_integrator(request.byte_budget); !result) {
     prepared_observation_ = result.error();
@@ -61,7 +69,7 @@ void ObservationPipeline::start_job(RobotTime now, const UpcomingRequest& reques
     return;
   }
   job_ = job_thread_.post_task(
-      [this, byte_budget = request.byte_budget] { return process_tensors(byte_budget); },
+      [this, request] { return process_tensors(request.byte_budget, request.encoding); },
       wake_session_);
 }
 
@@ -93,6 +101,9 @@ Result<> ObservationPipeline::call_integrator(std::size_t byte_budget) {
 Result<SensorFrame> ObservationPipeline::find_oldest_frame() {
   for (const Tensor& tensor : tensors_) {
     RETURN_IF_ERROR(validate_tensor(tensor));
+    if (tensor.element_type == ElementType::kVideo) {
+      return make_image_error(tensor, "is of kVideo, which only the runtime may produce");
+    }
   }
   return frame_tracker_.find_oldest_frame(read_robot_clock(), tensors_);
 }
@@ -104,6 +115,7 @@ Result<> ObservationPipeline::check_sensors(std::size_t byte_budget) {
   prepared_observation_.reset();
   observation_bytes_ = 0;
   jpeg_quality_ = 0;
+  image_encoding_ = ImageEncoding::kRaw;
   RETURN_IF_ERROR(call_integrator(byte_budget));
   const Result<SensorFrame> frame = find_oldest_frame();
   RETURN_IF_ERROR(frame);
@@ -112,12 +124,43 @@ Result<> ObservationPipeline::check_sensors(std::size_t byte_budget) {
 }
 
 Result<ObservationPipeline::Observation> ObservationPipeline::process_tensors(
-    std::size_t byte_budget) {
+    std::size_t byte_budget, const FrameEncoding& encoding) {
   const Result<SensorFrame> frame = find_oldest_frame();
   RETURN_IF_ERROR(frame);
   const Result<int> quality = compressor_.compress_images(tensors_, byte_budget, images_);
   RETURN_IF_ERROR(quality);
-  return Observation{*frame, *quality};
+  Observation observation{*frame, *quality,
+                          *quality > 0 ? ImageEncoding::kJpeg : ImageEncoding::kRaw};
+  if (*quality > 0 && encoding.is_video && !options_.video.tensor_names.empty()) {
+    encode_video(byte_budget, encoding, observation);
+  }
+  return observation;
+}
+
+void ObservationPipeline::encode_video(std::size_t byte_budget, const FrameEncoding& encoding,
+                                       Observation& observation) {
+  std::vector<const Tensor*> raw_images;
+  std::size_t other_bytes = 0;
+  for (const Tensor& tensor : tensors_) {
+    if (is_compressible(options_.video, tensor)) {
+      raw_images.push_back(&tensor);
+    } else {
+      other_bytes += tensor.data.size();
+    }
+  }
+  const Result<EncodedVideo> video = video_encoder_.encode_images(
+      raw_images, observation.jpeg_quality, compute_image_budget(byte_budget, other_bytes),
+      encoding.reference.get(), images_);
+  if (!video) {
+    return;
+  }
+  observation.jpeg_quality = video->quality;
+  observation.image_encoding =
+      video->is_key_frame ? ImageEncoding::kKeyFrame : ImageEncoding::kInterFrame;
+  observation.frame = {encoding, video->picture};
+  if (video->is_key_frame) {
+    observation.frame.encoding.reference = nullptr;
+  }
 }
 
 Result<> ObservationPipeline::take_observation(
@@ -125,17 +168,20 @@ Result<> ObservationPipeline::take_observation(
   CHECK(!job_.valid());
   if (!prepared_observation_) {
     RETURN_IF_ERROR(call_integrator(byte_budget));
-    prepared_observation_ = process_tensors(byte_budget);
+    prepared_observation_ = process_tensors(byte_budget, FrameEncoding{});
   }
   const Result<Observation> observation = *std::move(prepared_observation_);
   prepared_observation_.reset();
   RETURN_IF_ERROR(observation);
   oldest_frame_ = observation->oldest_frame;
   jpeg_quality_ = observation->jpeg_quality;
+  image_encoding_ = observation->image_encoding;
+  frame_ = observation->frame;
   observation_bytes_ = 0;
   auto image = images_.begin();
   for (const Tensor& tensor : tensors_) {
-    const bool is_compressed = jpeg_quality_ > 0 && is_compressible(options_.jpeg, tensor);
+    const bool is_compressed =
+        jpeg_quality_ > 0 && is_compressible(get_image_options(options_), tensor);
     const Tensor& sent_tensor = is_compressed ? *image++ : tensor;
     encode_tensor(sent_tensor, *output.Add());
     observation_bytes_ += sent_tensor.data.size();
@@ -146,6 +192,7 @@ Result<> ObservationPipeline::take_observation(
 void ObservationPipeline::add_status(RobotStatus& status) const {
   status.observation_bytes = observation_bytes_;
   status.jpeg_quality = jpeg_quality_;
+  status.image_encoding = image_encoding_;
 }
 
 }  // namespace fleetbrain

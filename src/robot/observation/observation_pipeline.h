@@ -6,6 +6,7 @@
 #include "robot/observation/image_compressor.h"
 #include "robot/session/frame_tracker.h"
 #include "support/common/worker_thread.h"
+#include "video/video_encoder.h"
 
 namespace fleetbrain {
 
@@ -15,16 +16,17 @@ class ObservationPipeline {
  public:
   // `options` must outlive the pipeline. The other thread calls `wake_session` when it finishes.
   ObservationPipeline(const RuntimeOptions& options, std::function<void()> wake_session)
-      : options_(options), wake_session_(std::move(wake_session)), compressor_(options.jpeg) {}
+      : options_(options),
+        wake_session_(std::move(wake_session)),
+        compressor_(get_image_options(options)) {}
 
-  Result<> start_thread() {
-    return options_.jpeg.tensor_names.empty() ? Result<>() : job_thread_.start_thread();
-  }
+  Result<> start_threads();
 
   // See RobotEnvironment.
   bool prepare_observation(RobotTime now, const UpcomingRequest& request);
   Result<> take_observation(std::size_t byte_budget,
                             google::protobuf::RepeatedPtrField<proto::Tensor>& output);
+  EncodedFrame take_frame() { return std::exchange(frame_, {}); }
   Result<> check_sensors(std::size_t byte_budget);
   [[nodiscard]] SensorFrame get_oldest_frame() const { return oldest_frame_; }
 
@@ -37,26 +39,33 @@ class ObservationPipeline {
   struct Observation {
     SensorFrame oldest_frame;
     int jpeg_quality = 0;
+    ImageEncoding image_encoding = ImageEncoding::kRaw;
+    EncodedFrame frame{};
   };
 
   Result<> call_integrator(std::size_t byte_budget);
   Result<SensorFrame> find_oldest_frame();
-  Result<Observation> process_tensors(std::size_t byte_budget);
+  Result<Observation> process_tensors(std::size_t byte_budget, const FrameEncoding& encoding);
+  // Replaces the JPEG files in images_, unless video cannot represent the images.
+  void encode_video(std::size_t byte_budget, const FrameEncoding& encoding,
+                    Observation& observation);
   void start_job(RobotTime now, const UpcomingRequest& request);
   void finish_job(RobotTime now);
 
   const RuntimeOptions& options_;
   std::function<void()> wake_session_;
-  // The job's thread owns these four while job_ is valid.
+  // The job's thread owns these five while job_ is valid.
   std::vector<Tensor> tensors_;
   std::vector<Tensor> images_;
   FrameTracker frame_tracker_;
   ImageCompressor compressor_;
+  VideoEncoder video_encoder_;
 
   std::optional<Result<Observation>> prepared_observation_;
   // At the start of the newest job.
   std::uint64_t scene_version_ = 0;
   std::uint64_t attempt_number_ = 0;
+  std::uint64_t encoding_generation_ = 0;
   RobotTime start_time_;
   RobotTime finish_time_;
   Duration lead_time_{};
@@ -65,6 +74,8 @@ class ObservationPipeline {
   SensorFrame oldest_frame_;
   std::size_t observation_bytes_ = 0;
   int jpeg_quality_ = 0;
+  ImageEncoding image_encoding_ = ImageEncoding::kRaw;
+  EncodedFrame frame_;
   std::future<Result<Observation>> job_;
   WorkerThread job_thread_{"fleetbrain-jpeg"};  // Last, because its destructor waits for the job.
 };

@@ -61,7 +61,7 @@ library_directory = Path(os.environ.get("CMAKE_PREFIX_PATH", PROJECT.directory /
 libraries = [
     min(library_directory.rglob(f"libfleetbrain_{name}.a"), key=lambda path: len(path.parts),
         default=None)
-    for name in ("robot", "protocol", "robot_proto", "motion", "common")
+    for name in ("robot", "video", "protocol", "robot_proto", "motion", "common")
 ]
 require_condition(all(libraries), f"{library_directory} lacks a static library of the SDK")
 subprocess.run(
@@ -84,6 +84,7 @@ subprocess.run(
         "-lprotobuf-lite",
         "-lsodium",
         "-lturbojpeg",
+        "-lvpx",
     ],
     input=ARM_SOURCE,
     text=True,

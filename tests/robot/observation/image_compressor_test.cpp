@@ -62,11 +62,13 @@ TEST_F(ImageCompressorTest, RefusesANamedTensorOfAnotherTypeAtAnyBudget) {
 }
 
 TEST(JpegOptionsTest, QualitiesAreOrderedAndFrom1To100) {
-  EXPECT_TRUE(validate_jpeg_options({{}, 1, 100}));
-  EXPECT_TRUE(validate_jpeg_options({{}, 70, 70}));
-  EXPECT_FALSE(validate_jpeg_options({{}, 0, 100}));
-  EXPECT_FALSE(validate_jpeg_options({{}, 1, 101}));
-  EXPECT_FALSE(validate_jpeg_options({{}, 71, 70}));
+  EXPECT_TRUE(validate_image_options({.jpeg = {{}, 1, 100}}));
+  EXPECT_TRUE(validate_image_options({.jpeg = {{}, 70, 70}}));
+  EXPECT_FALSE(validate_image_options({.jpeg = {{}, 0, 100}}));
+  EXPECT_FALSE(validate_image_options({.jpeg = {{}, 1, 101}}));
+  EXPECT_FALSE(validate_image_options({.jpeg = {{}, 71, 70}}));
+  EXPECT_FALSE(validate_image_options({.video = {{"wrist"}, 71, 70}}));
+  EXPECT_FALSE(validate_image_options({.jpeg = {{"wrist"}}, .video = {{"overhead"}}}));
 }
 
 }  // namespace

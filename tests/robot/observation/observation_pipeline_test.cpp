@@ -175,5 +175,76 @@ TEST_F(ObservationPipelineTest, DiscardsAJobThatStartedBeforeTheArmWasHeld) {
   EXPECT_EQ(pipeline_.get_oldest_frame().capture_time, request_.send_time);
 }
 
+class VideoPipelineTest : public ObservationPipelineTest {
+ protected:
+  void SetUp() override {
+    std::swap(options_.jpeg, options_.video);
+    ObservationPipelineTest::SetUp();
+    request_.encoding = {.is_video = true, .generation = 1};
+  }
+
+  ImageEncoding send_request() {
+    now_ = request_.send_time += 100ms;
+    EXPECT_FALSE(prepare_observation());
+    finish_job();
+    EXPECT_TRUE(is_ready_ && take_observation());
+    return get_status().image_encoding;
+  }
+
+  RobotStatus get_status() {
+    RobotStatus status;
+    pipeline_.add_status(status);
+    return status;
+  }
+};
+
+TEST_F(VideoPipelineTest, FollowsTheEncodingThatTheOwnerAllows) {
+  EXPECT_EQ(get_status().image_encoding, ImageEncoding::kJpeg);
+  EXPECT_EQ(pipeline_.take_frame().picture, nullptr);
+  ASSERT_EQ(send_request(), ImageEncoding::kKeyFrame);
+  EXPECT_EQ(output_[0].data(), make_test_image("mask", {8, 8}).data);
+  EXPECT_EQ(static_cast<ElementType>(output_[1].element_type()), ElementType::kVideo);
+  const std::size_t key_frame_bytes = get_status().observation_bytes;
+  EXPECT_LE(key_frame_bytes, request_.byte_budget);
+  request_.encoding.reference = pipeline_.take_frame().picture;
+  ASSERT_EQ(send_request(), ImageEncoding::kInterFrame);
+  EXPECT_LT(get_status().observation_bytes, key_frame_bytes / 2);
+  EXPECT_EQ(pipeline_.take_frame().encoding.reference, request_.encoding.reference);
+}
+
+TEST_F(VideoPipelineTest, BudgetTakesPrecedenceOverTheMinimumQuality) {
+  request_.byte_budget = 600;
+  ASSERT_EQ(send_request(), ImageEncoding::kKeyFrame);
+  EXPECT_LE(get_status().observation_bytes, 600);
+  EXPECT_LT(get_status().jpeg_quality, options_.video.min_quality);
+}
+
+TEST_F(VideoPipelineTest, DiscardsAFrameThatWasEncodedForThePreviousOwner) {
+  send_request();
+  request_.encoding.reference = pipeline_.take_frame().picture;
+  request_.send_time += 100ms;
+  start_early_job();
+  request_.encoding = {.is_video = true, .generation = 2};
+  finish_job();
+  EXPECT_FALSE(is_ready_);
+  finish_job();
+  ASSERT_TRUE(take_observation());
+  EXPECT_EQ(get_status().image_encoding, ImageEncoding::kKeyFrame);
+}
+
+TEST_F(VideoPipelineTest, NewShapeGivesAKeyFrameOrJpeg) {
+  send_request();
+  request_.encoding.reference = pipeline_.take_frame().picture;
+  Tensor image = make_test_image("wrist", {64, 64, 3});
+  options_.capture_sized_observation = [&](auto& tensors, std::size_t) { tensors = {image}; };
+  EXPECT_EQ(send_request(), ImageEncoding::kKeyFrame);
+  EXPECT_EQ(pipeline_.take_frame().encoding.reference, nullptr);
+  image = make_test_image("wrist", {8, 4097});
+  EXPECT_EQ(send_request(), ImageEncoding::kJpeg);
+  EXPECT_EQ(pipeline_.take_frame().picture, nullptr);
+  image.element_type = ElementType::kVideo;
+  EXPECT_THAT(take_observation().error().message, testing::HasSubstr("only the runtime"));
+}
+
 }  // namespace
 }  // namespace fleetbrain
