@@ -11,8 +11,8 @@ import numpy as np
 from arm_model import CAMERA_NAMES, ITEM_COLORS, ITEM_WIDTH, JOINTS, Array, load_model
 from cameras import CameraFrames
 from fleetbrain.robot import (
-    CommandSource, GripSensor, GripSensorType, Joint, JointType, JpegOptions, PickOutcome,
-    PickState, RobotRuntime, TickOutput, TickTimer)
+    CommandSource, GripSensor, GripSensorType, ImageEncoding, Joint, JointType, JpegOptions,
+    PickOutcome, PickState, RobotRuntime, TickOutput, TickTimer, VideoOptions)
 from image_monitor import RequestSample
 from simulation import Measurement
 
@@ -63,7 +63,7 @@ class Controller:
             output.positions, output.velocities, output.source == CommandSource.CHUNK,
             status.owner_id,
             RequestSample(status.counters.request_count, status.observation_bytes,
-                          status.jpeg_quality))
+                          status.jpeg_quality, status.image_encoding == ImageEncoding.JPEG))
 
     def advance_pick(self, output: TickOutput, measurement: Measurement) -> None:
         state, tool_position = output.pick_state, measurement.tool_position
@@ -86,15 +86,17 @@ class Controller:
                 self.runtime.request_permit()
 
 
-def run_controller(drives: Connection, credentials_path: Path, journal_path: Path) -> None:
+def run_controller(drives: Connection, credentials_path: Path, journal_path: Path,
+                   codec: str) -> None:
     """`drives` answers None with a SensorMessage, and applies each CommandMessage."""
     joints = [Joint(joint.name, getattr(JointType, joint.type.upper()), joint.min_position,
                     joint.max_position, joint.max_velocity, joint.max_acceleration,
                     grip_sensor=GRIP_SENSOR if joint.type == "gripper" else None)
               for joint in JOINTS]
+    jpeg = JpegOptions(CAMERA_NAMES, min_quality=30) if codec == "jpeg" else None
+    video = VideoOptions(CAMERA_NAMES, min_quality=30) if codec == "video" else None
     with RobotRuntime(joints, credentials_path, journal_path, observation_bytes=24000,
-                      min_observation_bytes=4000,
-                      jpeg=JpegOptions(CAMERA_NAMES, min_quality=30)) as runtime:
+                      min_observation_bytes=4000, jpeg=jpeg, video=video) as runtime:
         controller = Controller(runtime)
         timer = TickTimer(TICK_PERIOD_S)
         while True:

@@ -18,6 +18,7 @@ class RequestSample:
     number: int
     observation_bytes: int
     jpeg_quality: int
+    is_jpeg: bool
 
 
 def compute_squared_error(image: NDArray[np.uint8], jpeg_quality: int) -> float:
@@ -44,13 +45,16 @@ class ImageMonitor:
         if self.images and request.jpeg_quality and request.number != self.request_number:
             self.request_number = request.number
             image = self.images[request.number % len(self.images)]
-            self.rows.append((request.observation_bytes, request.jpeg_quality,
-                              compute_squared_error(image, request.jpeg_quality)))
+            # The error of a video frame depends on its reference, which only the runtime has.
+            squared_error = (compute_squared_error(image, request.jpeg_quality) if request.is_jpeg
+                             else math.nan)
+            self.rows.append((request.observation_bytes, request.jpeg_quality, squared_error))
 
     def format_columns(self) -> str:
         if not self.rows:
             return "no request"
         observation_bytes, quality, squared_error = np.mean(self.rows, axis=0)
+        psnr = "-" if math.isnan(squared_error) else f"{convert_to_psnr(squared_error):.1f}"
         return (f"{len(self.rows) / (time.monotonic() - self.start_time_s):5.1f} "
-                f"{observation_bytes:6.0f} {quality:7.0f} {convert_to_psnr(squared_error):7.1f} "
+                f"{observation_bytes:6.0f} {quality:7.0f} {psnr:>7} "
                 f"{np.mean(self.fallback_flags):8.1%}")

@@ -90,6 +90,8 @@ def main() -> None:
                         help="default: all")
     parser.add_argument("--link-mbit-s", type=float, default=math.inf,
                         help="the rate of the robot's link; default: no limit")
+    parser.add_argument("--codec", choices=("jpeg", "video"), default="jpeg",
+                        help="of the cameras; default: %(default)s")
     parser.add_argument("--output-directory", type=Path, default=Path("out/physics_arm"),
                         help="for the video and the cluster's files; default: %(default)s")
     arguments = parser.parse_args()
@@ -98,7 +100,8 @@ def main() -> None:
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     directory = Path(tempfile.mkdtemp(prefix="cluster-", dir=arguments.output_directory.resolve()))
     with closing(Cluster(directory, Link(arguments.link_mbit_s))) as cluster:
-        with closing(WorkCell(cluster.start_site(), directory / "journal")) as cell:
+        with closing(WorkCell(cluster.start_site(), directory / "journal",
+                              arguments.codec)) as cell:
             violations = run_picks(cell, cluster, arguments.faults)
     video_path = arguments.output_directory / "picks.gif"
     write_video(video_path, cell.video_scenes, VIDEO_PERIOD_S)

@@ -20,7 +20,7 @@ TIMEOUT_S = 90
 
 
 class WorkCell:
-    def __init__(self, credentials_path: Path, journal_path: Path) -> None:
+    def __init__(self, credentials_path: Path, journal_path: Path, codec: str = "jpeg") -> None:
         self.simulation = Simulation()
         self.monitor = PickMonitor()
         self.image_monitor = ImageMonitor()
@@ -29,7 +29,7 @@ class WorkCell:
         self.video_scenes: list[tuple[Scene, str]] = []
         self.is_stopped = False  # In a protective stop, the drives ignore commands.
         self.was_stopped = False
-        self.controller_arguments = (credentials_path, journal_path)
+        self.controller_arguments = (credentials_path, journal_path, codec)
         self.controller = ChildProcess(run_controller, *self.controller_arguments)
         self.cameras = ChildProcess(serve_cameras)
         self.frames: CameraFrames | None = None
