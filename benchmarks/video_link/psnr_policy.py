@@ -1,4 +1,4 @@
-"""A policy that holds the pose, and logs the error of each input: psnr_policy.py DIRECTORY BATCH_MS"""
+"""Holds the pose, and logs the error of each input: psnr_policy.py DIRECTORY BATCH_MS"""
 
 import sys
 import time
@@ -21,7 +21,7 @@ def main() -> None:
             with (directory / "errors").open("a") as log:
                 print(start_s, np.mean(errors), file=log)
         time.sleep(max(0, start_s + batch_s - time.monotonic()))
-        return [Chunk([entry.committed_positions[-1]] * 17, entry.horizon_s / 16) for entry in batch]
+        return [Chunk([entry.committed_positions[-1]] * 9, entry.horizon_s / 8) for entry in batch]
 
     serve_policy(compute_chunks, warm_up_batch_sizes=[1])
 

@@ -1,10 +1,10 @@
 #!/usr/bin/python3
-"""Plays clips as the cameras of one arm, with JPEG and with video; prints one JSON line for each run.
+"""Plays clips as the cameras of one arm, with JPEG and with video; prints JSON lines.
 
-Each run has three real brains behind a lossy link, and kills the arm's owner halfway. It counts every
-IP byte that the robot sends, and the error of each image that the policy gets, against the frame
-without noise. The last lines compare each JPEG run with video, interpolated to its PSNR. Needs
-ffmpeg, and the targets fleetbrain and python_robot.
+Each run has three real brains behind a lossy link, and kills the arm's owner halfway. It counts
+every IP byte that the robot sends, and the error of each image that the policy gets, against the
+frame without noise. The last lines compare each JPEG run with video, interpolated to its PSNR.
+Needs ffmpeg, and the targets fleetbrain and python_robot.
 """
 
 import argparse
@@ -184,7 +184,7 @@ def main() -> None:
     jpeg_points = {quality: run_codec("jpeg", quality) for quality in arguments.jpeg_qualities}
     for quality, (psnr, wire_bytes) in jpeg_points.items():
         if len(video_points) > 0 and video_points[0, 0] <= psnr <= video_points[-1, 0]:
-            video_bytes = np.exp(np.interp(psnr, video_points[:, 0], np.log(video_points[:, 1])))
+            video_bytes = math.exp(np.interp(psnr, video_points[:, 0], np.log(video_points[:, 1])))
             print(json.dumps({"jpeg_quality": quality, "psnr_db": round(psnr, 2),
                               "jpeg_to_video_ratio": round(wire_bytes / video_bytes, 2)}))
 

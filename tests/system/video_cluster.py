@@ -10,7 +10,7 @@ from local_cluster import BINARY_DIRECTORY, SOURCE_DIRECTORY, LocalCluster, star
 
 SDK_TEST_DIRECTORY = SOURCE_DIRECTORY / "tests/system/sdk"
 # The root mean square error of a pixel. An image of the neighboring frame or of the other robot has
-# more than 7.
+# more than 10.
 MAX_IMAGE_ERROR = 6
 
 

@@ -1,4 +1,4 @@
-"""An arm whose cameras show the frames of video_policy.py: video_arm.py CREDENTIALS JOURNAL ROBOT_ID
+"""An arm that sends the frames of video_policy.py: video_arm.py CREDENTIALS JOURNAL ROBOT_ID
 
 Prints the encoding of the newest request whenever a chunk arrives.
 """
