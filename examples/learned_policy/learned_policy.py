@@ -13,6 +13,9 @@ from arm_model import (
     make_motion_features, make_pose_features)
 from fleetbrain.policy import Chunk, Observation, serve_policy
 
+# Of each joint from its goal, in metres or radians.
+PERMIT_DISTANCE = 0.25
+
 
 def predict_velocities(model: ArmModel, errors: Array, velocities: Array, speeds: Array) -> Array:
     """The network is made odd in the joint's state, so that a joint at its goal stays there."""
@@ -41,8 +44,11 @@ def compute_chunks(model: ArmModel, batch: list[Observation]) -> list[Chunk]:
         velocities.append(
             predict_velocities(model, np.hstack([errors, gripper_errors]), velocities[-1], speeds))
         positions.append(positions[-1] + (velocities[-2] + velocities[-1]) * STEP_S / 2)
-    return [Chunk(robot_positions, STEP_S, robot_velocities) for robot_positions, robot_velocities
-            in zip(np.stack(positions, axis=1), np.stack(velocities, axis=1))]
+    plans = np.stack(positions, axis=1)
+    is_near = np.abs(plans[..., :-1] - goals[:, None]).max(axis=2) < PERMIT_DISTANCE
+    return [Chunk(plan, STEP_S, plan_velocities, outputs={"request_permit": is_plan_near})
+            for plan, plan_velocities, is_plan_near
+            in zip(plans, np.stack(velocities, axis=1), is_near)]
 
 
 if __name__ == "__main__":

@@ -55,6 +55,7 @@ class ToyArm:
         self.velocities = np.zeros(len(JOINTS))
         self.item_position: tuple[float, ...] = BIN_POSITION
         self.is_holding = False
+        self.outputs: dict[str, float] = {}
         self.timer = TickTimer(TICK_PERIOD_S)
         self.publish_observation()
 
@@ -67,6 +68,7 @@ class ToyArm:
         output = self.runtime.compute_command(self.positions, self.velocities)
         was_closed = self.positions[-1] < ITEM_WIDTH
         self.positions, self.velocities = output.positions, output.velocities
+        self.outputs = output.outputs
         if output.task is not None:
             self.item_position = get_item_position(output.task)
             self.advance_pick(output.pick_state, was_closed)
@@ -89,8 +91,10 @@ class ToyArm:
             self.is_holding = item_distance < TOOL_TOLERANCE
         elif state == PickState.PERMIT_SPENT:
             self.runtime.report_outcome(PickOutcome.FAILED)
-        elif state == PickState.ASSIGNED and item_distance < PERMIT_DISTANCE and not is_closed:
-            self.runtime.request_permit()
+        elif state == PickState.ASSIGNED and not is_closed:
+            # A policy with this output decides; for any other the arm must know the item.
+            if self.outputs.get("request_permit", item_distance < PERMIT_DISTANCE):
+                self.runtime.request_permit()
 
 
 def main() -> None:

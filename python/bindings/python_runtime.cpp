@@ -166,6 +166,10 @@ PythonTickOutput PythonRuntime::compute_command(py::handle positions, py::handle
     throw py::value_error(runtime.get_status().refusal +
                           ", and there is no earlier position to hold");
   }
+  py::dict outputs;
+  for (const auto& [name, value] : output.outputs) {
+    outputs[py::str(name)] = value;
+  }
   return {create_numpy_array(output.command.positions),
           create_numpy_array(output.command.velocities),
           output.source,
@@ -173,7 +177,8 @@ PythonTickOutput PythonRuntime::compute_command(py::handle positions, py::handle
           output.sequence.value,
           output.pick_state,
           output.task != nullptr ? std::optional(*output.task) : std::nullopt,
-          output.stop_cause};
+          output.stop_cause,
+          std::move(outputs)};
 }
 
 std::vector<Tensor> PythonRuntime::convert_observation(const py::dict& values,

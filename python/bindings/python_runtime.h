@@ -26,6 +26,7 @@ struct PythonTickOutput {
   PickState pick_state = PickState::kIdle;
   std::optional<RobotTask> task;
   StopCause stop_cause = StopCause::kNone;
+  pybind11::dict outputs;
 };
 
 // Seconds of the robot's clock by tensor name; std::nullopt for a tensor that does not age.

@@ -133,7 +133,8 @@ void bind_values(py::module_& module) {
       .def_readonly("sequence", &PythonTickOutput::sequence)
       .def_readonly("pick_state", &PythonTickOutput::pick_state)
       .def_readonly("task", &PythonTickOutput::task)
-      .def_readonly("stop_cause", &PythonTickOutput::stop_cause);
+      .def_readonly("stop_cause", &PythonTickOutput::stop_cause)
+      .def_readonly("outputs", &PythonTickOutput::outputs);
 }
 
 void bind_status(py::module_& module) {

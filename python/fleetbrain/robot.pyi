@@ -141,6 +141,8 @@ class TickOutput:
     pick_state: Final[PickState]
     task: Final[Task | None]
     stop_cause: Final[StopCause]
+    # Of the running chunk. Empty if an attempt has begun or ended since its request.
+    outputs: Final[dict[str, float]]
 
 
 class Counters:

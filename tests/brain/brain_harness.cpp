@@ -250,6 +250,9 @@ void BrainHarness::start_batch(std::size_t worker_index, std::vector<PolicyInput
   }
   for (std::size_t index = 0; index < inputs.size() && worker.chunks; ++index) {
     newest_input = inputs[index];
+    if (modify_chunk) {
+      modify_chunk(newest_input, (*worker.chunks)[index]);
+    }
     computed_robot_ids.push_back(newest_input.robot_id.value);
     const bool is_harmless =
         skips_idle_inputs && (!newest_input.task || newest_input.task->id == "good");

@@ -76,6 +76,7 @@ class BrainHarness : public BrainEnvironment {
   std::int64_t padding_size = 1;  // A batch costs as much as the next multiple of this size.
   // Unless 0, a chunk ends in motion after this time, and expires then.
   Duration short_chunk_duration{};
+  std::function<void(const PolicyInput&, PolicyChunk&)> modify_chunk;
   Duration slow_input_delay = 800ms;
   Duration raise_time = 100us;     // Of a batch of one input that raises.
   bool skips_idle_inputs = false;  // Only a task other than "good" has its robot's effect.

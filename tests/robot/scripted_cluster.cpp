@@ -130,6 +130,10 @@ void ScriptedCluster::run_tick() {
   ticks.push_back({now_, output.source, output.epoch, output.sequence, output.observation_time,
                    positions_[kArmJoint], positions_[kGripperJoint], output.pick_state,
                    velocities_[kArmJoint], output.stop_cause});
+  for (const auto& [name, value] : output.outputs) {
+    CHECK(output.find_output(name) == value);
+    ticks.back().outputs.emplace(name, value);
+  }
 }
 
 std::size_t ScriptedCluster::count_fallback_ticks(RobotTime start_time) const {

@@ -61,6 +61,7 @@ struct TickRecord {
   PickState pick_state = PickState::kIdle;
   double arm_velocity = 0;
   StopCause stop_cause = StopCause::kNone;
+  std::map<std::string, double> outputs{};
 };
 
 // A RobotCore with an ideal arm, four scripted brains and a scripted ledger, in virtual time. A

@@ -7,33 +7,24 @@ import socket
 import struct
 import weakref
 from collections.abc import Sequence
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import NDArray
 
-from fleetbrain.policy.values import Batch, Chunk, Joint, Observation, Plan, Task, split_rows
+from fleetbrain.policy.chunk_encoding import EncodedChunk
+from fleetbrain.policy.values import (
+    Batch, Joint, Observation, PickState, Plan, Purpose, Task, split_rows)
 
 VERSION = 1
 PREFIX = struct.Struct("<III")
 DESCRIPTOR = struct.Struct("i")
-MAX_WAYPOINT_COUNT = 256
-MIN_STEP_S = 1e-6
-MAX_STEP_S = 60.0
-MAX_ERROR_LENGTH = 200
 
 Buffer = NDArray[np.uint8]
 
 
 class ConnectionClosedError(Exception):
     """The brain has closed its end of the socket."""
-
-
-class EncodedChunk(NamedTuple):
-    description: tuple[float, int, bool] | None
-    data: bytes
-    error: str = ""  # Why there is no chunk.
-    has_raised: bool = False
 
 
 class Connection:
@@ -111,9 +102,13 @@ class BatchRequest:
         self.is_first_call = False
         data = self.data.copy()
         plans = self.header.get("previous_plans", [None] * self.size)
-        return Batch([decode_observation(self.header["observations"][index], plans[index], data,
-                                         [rows[index] for _, rows in stacks], joints)
-                      for index in indices], stacks)
+        batch = Batch([decode_observation(self.header["observations"][index], plans[index], data,
+                                          [rows[index] for _, rows in stacks], joints)
+                       for index in indices], stacks)
+        if "contexts" in self.header:
+            for index, observation in zip(indices, batch):
+                decode_context(self.header["contexts"][index], data, observation)
+        return batch
 
 
 def decode_tensor(fields: list[Any], data: Buffer) -> Any:
@@ -128,6 +123,19 @@ def decode_plan(fields: list[Any], data: Buffer, joint_count: int) -> Plan:
     return Plan(arrays[0], step_ns / 1e9, arrays[1] if has_velocities else None)
 
 
+def decode_context(fields: list[Any], data: Buffer, observation: Observation) -> None:
+    (observation.sequence, time_ns, observation.scene_version, attempt, pick_state, is_calibration,
+     state_offset, state_size) = fields
+    observation.observation_time_s = time_ns / 1e9
+    if state_size:
+        observation.state = data[state_offset:state_offset + state_size].tobytes()
+    if is_calibration:
+        observation.purpose = Purpose.CALIBRATION
+    if observation.task:
+        observation.task.attempt = attempt
+        observation.task.pick_state = PickState(pick_state)
+
+
 def decode_observation(fields: list[Any], plan_fields: list[Any] | None, data: Buffer,
                        shared_arrays: list[NDArray[Any]], joints: tuple[Joint, ...]) -> Observation:
     site_id, robot_id, delay_ns, horizon_ns, step_ns, row_count, offset, task, tensors = fields
@@ -139,45 +147,3 @@ def decode_observation(fields: list[Any], plan_fields: list[Any] | None, data: B
         Task(*task) if task else None, delay_ns / 1e9, horizon_ns / 1e9, step_ns / 1e9,
         rows[2:2 + row_count], rows[2 + row_count:],
         decode_plan(plan_fields, data, len(joints)) if plan_fields else None)
-
-
-def convert_waypoints(name: str, values: ArrayLike, joint_count: int) -> NDArray[np.float32]:
-    array: NDArray[np.float32] = np.asarray(values, "<f4")
-    if array.shape[1:] != (joint_count,) or not 1 <= len(array) <= MAX_WAYPOINT_COUNT:
-        raise ValueError(f"Chunk.{name} has shape {array.shape}, "
-                         f"expected (1 to {MAX_WAYPOINT_COUNT}, {joint_count})")
-    # Counting is several times faster than ndarray.all for a small array.
-    if np.count_nonzero(np.isfinite(array)) < array.size:
-        raise ValueError(f"Chunk.{name} has a value that is not finite")
-    return array
-
-
-def encode_error(error: Exception, has_raised: bool) -> EncodedChunk:
-    text = f"{type(error).__name__}: {error}"[:MAX_ERROR_LENGTH]
-    return EncodedChunk(None, b"", text.encode(errors="replace").decode(), has_raised)
-
-
-def encode_chunk(chunk: Chunk | None, joint_count: int) -> EncodedChunk:
-    """Encodes a refusal in place of a chunk that a robot would reject."""
-    if chunk is None:
-        return EncodedChunk(None, b"", "the policy returned None")
-    try:
-        return convert_chunk(chunk, joint_count)
-    except Exception as error:
-        return encode_error(error, has_raised=False)
-
-
-def convert_chunk(chunk: Chunk, joint_count: int) -> EncodedChunk:
-    if not isinstance(chunk, Chunk):
-        raise TypeError(f"the policy returned {type(chunk).__name__}, expected Chunk or None")
-    if not MIN_STEP_S <= chunk.step_s <= MAX_STEP_S:
-        raise ValueError(f"Chunk.step_s={chunk.step_s}, expected {MIN_STEP_S} to {MAX_STEP_S}")
-    positions = convert_waypoints("positions", chunk.positions, joint_count)
-    data = positions.tobytes()
-    if chunk.velocities is not None:
-        velocities = convert_waypoints("velocities", chunk.velocities, joint_count)
-        if len(velocities) != len(positions):
-            raise ValueError(f"Chunk has {len(velocities)} rows of velocities "
-                             f"for {len(positions)} rows of positions")
-        data += velocities.tobytes()
-    return EncodedChunk((float(chunk.step_s), len(positions), chunk.velocities is not None), data)

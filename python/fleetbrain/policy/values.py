@@ -1,13 +1,20 @@
 """The arguments and the results of a policy function."""
 
+import enum
 import json
 import operator
-from collections.abc import Iterable
-from dataclasses import dataclass
-from typing import Any
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field
+from typing import Any, Literal, TypeAlias
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
+
+# A number for the whole chunk, one number for each row, or numbers by their time in seconds from
+# the first row.
+Output: TypeAlias = ArrayLike | Mapping[float, float]
+# "delta" is the distance from the observed position.
+ActionKind: TypeAlias = Literal["position", "delta", "velocity"]
 
 
 @dataclass(frozen=True)
@@ -25,13 +32,37 @@ class Joint:
     max_acceleration: float
 
 
+class PickState(enum.IntEnum):
+    """The states of fleetbrain.robot.PickState in which a robot has a task."""
+
+    ASSIGNED = 1
+    PERMIT_REQUESTED = 2
+    PERMITTED = 3
+    GRASPING = 4
+    PERMIT_SPENT = 5
+    INTERRUPTED = 6
+
+
+class Purpose(enum.Enum):
+    """Why a policy gets an observation. A robot runs only the chunks of CONTROL."""
+
+    CONTROL = enum.auto()
+    WARM_UP = enum.auto()  # The example, before the worker is ready.
+    CALIBRATION = enum.auto()  # The example or an earlier input, to time or to test the worker.
+
+
 @dataclass(slots=True)
 class Task:
-    """Without `has_permit`, the robot refuses a new grasp."""
+    """Without `has_permit`, the robot refuses a new grasp.
+
+    A robot with an SDK before 0.5.0 has `attempt` 0, and a `pick_state` of ASSIGNED or PERMITTED.
+    """
 
     id: str
     payload_text: str
     has_permit: bool
+    attempt: int = 0
+    pick_state: PickState = PickState.ASSIGNED
 
     def parse_payload(self) -> Any:
         """Returns the warehouse system's JSON value, or None if it gave none."""
@@ -56,6 +87,10 @@ class Observation:
     is at the observation, and the last is where the chunk must begin. An opaque tensor is `bytes`,
     and an image that the robot's runtime has compressed is an array. `previous_plan` is None if no
     earlier chunk reaches beyond the start.
+
+    `sequence` increases with each request of the robot, and `scene_version` changes whenever the
+    robot voids its chunks. `observation_time_s` is on the robot's clock. `state` is that of the
+    chunk that the new one continues, or empty if that was for another attempt.
     """
 
     site_id: int
@@ -71,6 +106,11 @@ class Observation:
     committed_positions: NDArray[np.float32]
     committed_velocities: NDArray[np.float32]
     previous_plan: Plan | None = None
+    sequence: int = 0
+    observation_time_s: float = 0.0
+    scene_version: int = 0
+    state: bytes = b""
+    purpose: Purpose = Purpose.CONTROL
 
 
 class Batch(list[Observation]):
@@ -110,8 +150,40 @@ class Chunk:
 
     Without `velocities` the robot estimates them. A chunk that ends in motion expires at its last
     waypoint, so it should span horizon_s - delay_s.
+
+    The robot's tick returns up to 16 named `outputs`; each value lasts until the next one or the
+    end of the chunk. `state`, of up to 16 KiB, becomes the next Observation.state.
     """
 
     positions: ArrayLike
     step_s: float
     velocities: ArrayLike | None = None
+    outputs: Mapping[str, Output] = field(default_factory=dict)
+    state: bytes = b""
+
+    @staticmethod
+    def from_actions(actions: ArrayLike, rate_hz: float,
+                     columns: Mapping[str, ActionKind] | None = None,
+                     outputs: Mapping[str, Output] | None = None, state: bytes = b"") -> "Chunk":
+        """Returns the chunk of a model that knows nothing of the committed motion.
+
+        Row i of `actions` is the state (i + 1) / rate_hz after the observation, in SI units.
+        `columns` names each column's joint and kind, in order; by default they are the positions of
+        all joints. Other joints stop. The brain joins the actions to the committed motion within
+        the joints' limits, and delays `outputs`, whose times count from the observation, with them.
+        """
+        if not rate_hz > 0:
+            raise ValueError(f"rate_hz={rate_hz}, expected a positive number")
+        return ActionChunk(actions, 1 / rate_hz, None, outputs or {}, state, columns)
+
+    @staticmethod
+    def hold_position(outputs: Mapping[str, Output] | None = None, state: bytes = b"") -> "Chunk":
+        """Returns the chunk that brings the committed motion to rest, and stays there."""
+        return Chunk.from_actions(np.empty((1, 0)), 1, {}, outputs, state)
+
+
+@dataclass(slots=True)
+class ActionChunk(Chunk):
+    """The result of Chunk.from_actions. `positions` holds the actions."""
+
+    columns: Mapping[str, ActionKind] | None = None

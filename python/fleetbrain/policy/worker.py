@@ -18,7 +18,8 @@ from typing import Any
 import numpy as np
 
 from fleetbrain.policy import protocol
-from fleetbrain.policy.values import Batch, Chunk, Joint, Observation, Plan, Task
+from fleetbrain.policy.chunk_encoding import ChunkEncoder, EncodedChunk, encode_error
+from fleetbrain.policy.values import Batch, Chunk, Joint, Observation, Plan, Purpose, Task
 
 PolicyFunction = Callable[[Batch], Sequence[Chunk | None]]
 
@@ -50,6 +51,7 @@ class Worker:
         self.example_tensors = example_tensors
         self.example_task = example_task
         self.joints = tuple(decode_joint(joint) for joint in settings["joints"])
+        self.encoder = ChunkEncoder(self.joints, settings.get("accepts_attachments", False))
         self.horizon_s: float = settings["horizon_s"]
         self.last_log_time = -math.inf
         self.last_success_time = -math.inf
@@ -64,7 +66,7 @@ class Worker:
         self.checked_error = ""  # The last exception after which the example succeeded.
         self.checked_error_expiry_time = -math.inf
 
-    def make_example(self) -> Observation:
+    def make_example(self, purpose: Purpose) -> Observation:
         """Returns a robot at rest in the middle of each joint's range."""
         middle = [(joint.min_position + joint.max_position) / 2
                   if math.isfinite(joint.min_position) else 0 for joint in self.joints]
@@ -74,7 +76,8 @@ class Worker:
         return Observation(0, 0, self.joints, positions[0], velocities[0],
                            copy.deepcopy(dict(self.example_tensors)), copy.copy(self.example_task),
                            delay_s, self.horizon_s, delay_s / 2, positions, velocities,
-                           Plan(positions.copy(), 3 * delay_s, velocities.copy()))
+                           Plan(positions.copy(), 3 * delay_s, velocities.copy()),
+                           purpose=purpose)
 
     def call_policy(self, batch: Batch) -> list[Chunk | None]:
         batch_size = len(batch)  # The policy may modify the list.
@@ -89,12 +92,12 @@ class Worker:
                 f"the policy returned {len(chunks)} chunks for {batch_size} observations")
         return list(chunks)
 
-    def run_example(self, batch_size: int) -> None:
+    def run_example(self, batch_size: int, purpose: Purpose = Purpose.CALIBRATION) -> None:
         """Raises an exception if the policy is broken, whatever the robots send."""
-        chunks = self.call_policy(Batch(self.make_example() for _ in range(batch_size)))
+        chunks = self.call_policy(Batch(self.make_example(purpose) for _ in range(batch_size)))
         for chunk in chunks:
             if chunk is not None:
-                protocol.convert_chunk(chunk, len(self.joints))
+                self.encoder.convert_chunk(chunk)
         if self.has_example_chunk and chunks[0] is None:
             raise ValueError("the policy returned None for the example, which it accepted before")
         self.has_example_chunk = chunks[0] is not None
@@ -121,7 +124,7 @@ class Worker:
                 self.checked_error = self.batch_error
                 self.checked_error_expiry_time = time.monotonic() + EXAMPLE_RESULT_LIFETIME_S
 
-    def run_batch(self, request: protocol.BatchRequest) -> list[protocol.EncodedChunk]:
+    def run_batch(self, request: protocol.BatchRequest) -> list[EncodedChunk]:
         """Refuses only the robots whose inputs fail. Raises if the policy itself is broken."""
         if request.size == 0:
             self.run_example(1)
@@ -140,7 +143,7 @@ class Worker:
         return chunks
 
     def bisect_batch(self, request: protocol.BatchRequest,
-                     indices: range) -> list[protocol.EncodedChunk]:
+                     indices: range) -> list[EncodedChunk]:
         """Halves a batch that raises, until the robots that cause the exception are found.
 
         A part for which no time remains is refused whole, and the brain's trials separate it.
@@ -149,12 +152,11 @@ class Worker:
         observations = list(batch)
         start_time = time.monotonic()
         try:
-            return [protocol.encode_chunk(chunk, len(self.joints))
-                    for chunk in self.call_policy(batch)]
+            return [self.encoder.encode_chunk(chunk) for chunk in self.call_policy(batch)]
         except Exception as error:
             self.failure_duration_s = time.monotonic() - start_time
             self.log_failure(observations)
-            refusal = protocol.encode_error(error, has_raised=True)
+            refusal = encode_error(error, has_raised=True)
         self.batch_error = refusal.error
         if len(indices) == 1:
             self.check_example()
@@ -242,7 +244,7 @@ def serve_policy(compute_chunks: PolicyFunction, example_tensors: Mapping[str, A
             settings, _ = connection.receive_request()
             worker = Worker(compute_chunks, example_tensors or {}, example_task, settings)
             for size in select_warm_up_sizes(warm_up_batch_sizes, settings["max_batch"]):
-                worker.run_example(size)
+                worker.run_example(size, Purpose.WARM_UP)
                 if settings.get("accepts_progress"):
                     connection.send_reply({"type": "progress"})
             connection.send_chunks([])

@@ -163,6 +163,27 @@ bool read_shape(std::string_view shape, ActionMatrix& actions) {
   return elements.empty();
 }
 
+float read_number(std::string_view value) {
+  if (!find_value(value, "__npgeneric__").empty()) {
+    value = find_value(value, "data");
+  }
+  const char* position = value.data();
+  switch (value.empty() ? MP_NIL : mp_typeof(value.front())) {
+    case MP_BOOL:
+      return mp_decode_bool(&position) ? 1 : 0;
+    case MP_UINT:
+      return static_cast<float>(mp_decode_uint(&position));
+    case MP_INT:
+      return static_cast<float>(mp_decode_int(&position));
+    case MP_FLOAT:
+      return mp_decode_float(&position);
+    case MP_DOUBLE:
+      return static_cast<float>(mp_decode_double(&position));
+    default:
+      return NAN;
+  }
+}
+
 template <typename Element>
 void read_values(std::string_view data, std::vector<double>& values) {
   values.reserve(data.size() / sizeof(Element));
@@ -243,6 +264,17 @@ Result<ActionMatrix> decode_openpi_actions(std::string_view message) {
                  std::to_string(actions.column_count) + ")"};
   }
   return actions;
+}
+
+std::vector<OutputSeries> decode_openpi_outputs(std::string_view message) {
+  const std::string_view map = find_value(consume_value(message), "fleetbrain_outputs");
+  std::vector<OutputSeries> outputs;
+  for (std::string_view elements = read_elements(map, MP_MAP);
+       !elements.empty() && outputs.size() <= kMaxOutputCount;) {
+    const std::string_view name = read_bytes(consume_value(elements));
+    outputs.push_back({std::string(name), {{0ns, read_number(consume_value(elements))}}});
+  }
+  return outputs;
 }
 
 }  // namespace fleetbrain

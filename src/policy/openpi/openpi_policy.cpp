@@ -5,7 +5,6 @@
 #include <numeric>
 
 #include "config/secrets.h"
-#include "policy/openpi/action_resampler.h"
 #include "protocol/numpy_types.h"
 #include "support/common/check.h"
 
@@ -60,7 +59,10 @@ Result<std::string> read_authorization(const std::filesystem::path& api_key_path
 }  // namespace
 
 OpenpiPolicy::OpenpiPolicy(OpenpiSettings settings, OpenpiServer server, std::size_t joint_count)
-    : settings_(std::move(settings)), server_(std::move(server)), joint_count_(joint_count) {}
+    : settings_(std::move(settings)),
+      action_settings_{settings_.action_step, settings_.action_joints, settings_.joints},
+      server_(std::move(server)),
+      joint_count_(joint_count) {}
 
 Result<> OpenpiPolicy::connect_server(BrainTime deadline) {
   const Result<std::string> authorization = read_authorization(settings_.api_key_path);
@@ -86,6 +88,7 @@ Result<ActionMatrix> OpenpiPolicy::request_actions(BrainTime deadline) {
                  std::string(reply->bytes.substr(reply->bytes.size() - size))};
   }
   last_reply_time_ = read_brain_clock();
+  outputs_ = decode_openpi_outputs(reply->bytes);
   Result<ActionMatrix> actions = decode_openpi_actions(reply->bytes);
   if (actions && actions->column_count < settings_.action_joints.size()) {
     return Error{"\"actions\" has " + std::to_string(actions->column_count) +
@@ -185,15 +188,16 @@ Result<> OpenpiPolicy::compute_chunk(std::size_t input_index, const PolicyInput&
     return run_blank_input(settings_.request_timeout);
   }
   RETURN_IF_ERROR(actions);
+  const std::vector<OutputSeries> outputs = std::move(outputs_);
   if (!has_finite_actions(settings_, *actions)) {
     RETURN_IF_ERROR(check_divergence(input));
   }
   if (!input.task) {
-    chunk = {plan_hold(settings_, input)};
+    chunk = {plan_hold(action_settings_, input)};
     return {};
   }
-  if (Result<Trajectory> plan = resample_actions(settings_, input, *actions)) {
-    chunk = {*std::move(plan)};
+  if (Result<PolicyChunk> plan = resample_actions(action_settings_, input, *actions, outputs)) {
+    chunk = *std::move(plan);
   } else {
     faults_.push_back({input_index, /*has_raised=*/false, plan.error().message});
   }

@@ -38,9 +38,11 @@ class OpenpiPolicy final : public Policy {
   Result<> finish_call(const Result<>& result);
 
   OpenpiSettings settings_;
+  ActionSettings action_settings_;
   OpenpiServer server_;
   std::size_t joint_count_;
   std::vector<InputFault> faults_;
+  std::vector<OutputSeries> outputs_;  // Of the newest reply.
   WebsocketClient client_;
   std::optional<BrainTime> last_reply_time_;  // Absent without a connection.
   bool has_reply_ = false;  // The server has answered the newest request, if only with an error.

@@ -1,2 +1,2 @@
-fleetbrain_add_library(python_policy fleetbrain::motion)
+fleetbrain_add_library(python_policy fleetbrain::action_splice)
 target_link_libraries(fleetbrain_python_policy PRIVATE nlohmann_json::nlohmann_json)

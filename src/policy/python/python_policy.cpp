@@ -23,10 +23,10 @@ PythonPolicy::PythonPolicy(const PythonSettings& settings, const ClusterConfig& 
                 "FLEETBRAIN_WORKER_INDEX=" + std::to_string(worker_index)},
                std::move(isolation)},
       handle_output_(std::move(handle_output)),
-      joint_count_(config.policy.joints.size()),
+      joints_(config.policy.joints),
       stager_(config.policy.max_batch, max_batch_bytes),
       cancel_event_(eventfd(0, EFD_CLOEXEC)) {
-  CHECK(joint_count_ > 0);
+  CHECK(!joints_.empty());
   python_protocol::encode_warm_up(config, settings.batch_timeout, warm_up_request_);
 }
 
@@ -50,7 +50,7 @@ Result<> PythonPolicy::warm_up() {
     }
     start_time = read_brain_clock();
   }
-  RETURN_IF_ERROR(finish_call(result ? decode_reply({}, {}) : result, start_time, timeout));
+  RETURN_IF_ERROR(finish_call(result ? decode_reply({}, {}, {}) : result, start_time, timeout));
   if (std::optional<PolicyInput> input = std::exchange(failed_reference_, std::nullopt)) {
     const auto fault = run_reference(*input, timeout);
     RETURN_IF_ERROR(fault);
@@ -131,7 +131,7 @@ Result<> PythonPolicy::receive_chunks(const Submission& submission,
       RETURN_IF_ERROR(process_->send_bytes(request_, deadline));
       RETURN_IF_ERROR(receive_message(deadline));
     }
-    return decode_reply(submission.input_indices, chunks);
+    return decode_reply(inputs, submission.input_indices, chunks);
   };
   return finish_call(receive_reply(), submission.start_time, submission.timeout);
 }
@@ -173,11 +173,12 @@ Result<> PythonPolicy::receive_message(BrainTime deadline) {
   return process_->receive_bytes(reply_, deadline);
 }
 
-Result<> PythonPolicy::decode_reply(std::span<const std::size_t> input_indices,
+Result<> PythonPolicy::decode_reply(std::span<const PolicyInput> inputs,
+                                    std::span<const std::size_t> input_indices,
                                     std::span<PolicyChunk> chunks) {
   const std::string_view body = reply_;
   const Result<BufferSet> retained_buffers = python_protocol::decode_reply(
-      body.substr(0, reply_data_bytes_), body.substr(reply_data_bytes_), joint_count_,
+      body.substr(0, reply_data_bytes_), body.substr(reply_data_bytes_), joints_, inputs,
       input_indices, chunks, faults_);
   RETURN_IF_ERROR(retained_buffers);
   stager_.set_retained_buffers(*retained_buffers);

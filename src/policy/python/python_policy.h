@@ -55,12 +55,13 @@ class PythonPolicy final : public Policy {
   Result<> finish_call(const Result<>& result, BrainTime start_time, Duration timeout);
   // Fills reply_ and reply_data_bytes_.
   Result<> receive_message(BrainTime deadline);
-  Result<> decode_reply(std::span<const std::size_t> input_indices, std::span<PolicyChunk> chunks);
+  Result<> decode_reply(std::span<const PolicyInput> inputs,
+                        std::span<const std::size_t> input_indices, std::span<PolicyChunk> chunks);
 
   PythonSettings settings_;
   WorkerCommand command_;
   OutputHandler handle_output_;
-  std::size_t joint_count_;
+  std::vector<JointSpecification> joints_;
   std::string warm_up_request_;
   std::string request_;
   std::string reply_;

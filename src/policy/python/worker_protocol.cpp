@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "config/config_keywords.h"
+#include "policy/actions/action_resampler.h"
 #include "protocol/numpy_types.h"
 #include "support/common/bytes.h"
 #include "support/common/check.h"
@@ -87,6 +88,14 @@ json encode_plan(const Trajectory& plan, std::size_t joint_count, std::string& m
       {plan.step.count(), plan.positions.size() / joint_count, !plan.velocities.empty(), offset});
 }
 
+// Workers before 0.5.0 accept no further element in the result of encode_input.
+json encode_context(const PolicyInput& input, std::string& message) {
+  return json::array({input.sequence.value, to_nanoseconds(input.observation_time),
+                      input.scene_version, input.task ? input.task->attempt : 0,
+                      input.task ? input.task->pick_state : PickState::kIdle, input.is_calibration,
+                      append_data(input.state, message), input.state.size()});
+}
+
 Result<> consume_values(std::string_view& data, std::size_t count, std::vector<float>& output) {
   if (count > data.size() / sizeof(float)) {
     return Error{"sent a reply with too little data"};
@@ -97,17 +106,80 @@ Result<> consume_values(std::string_view& data, std::size_t count, std::vector<f
   return {};
 }
 
-// `description` is null for a refusal, or [step_s, waypoint_count, has_velocities].
-Result<> decode_chunk(const json& description, std::string_view& data, Trajectory& chunk) {
-  chunk.positions.clear();
-  chunk.velocities.clear();
-  if (description.is_null()) {
+Duration decode_seconds(const json& seconds) {
+  return from_seconds(std::clamp(seconds.get<double>(), 0.0, kMaxStepSeconds));
+}
+
+// `attachments` has "outputs", as {name: [[time_s, value], ...]}, and "state_bytes".
+Result<> decode_attachments(const json& attachments, std::string_view& data, PolicyChunk& chunk) {
+  const std::size_t state_bytes = attachments.at("state_bytes");
+  if (state_bytes > data.size()) {
+    return Error{"sent a reply with too little data"};
+  }
+  chunk.state = data.substr(0, state_bytes);
+  data.remove_prefix(state_bytes);
+  for (const auto& [name, samples] : attachments.at("outputs").items()) {
+    OutputSeries& output = chunk.outputs.emplace_back(name);
+    for (const json& sample : samples) {
+      output.samples.push_back({decode_seconds(sample.at(0)), sample.at(1)});
+    }
+  }
+  return {};
+}
+
+// `columns` is [[joint index, ActionKind], ...].
+Result<> decode_columns(const json& columns, std::span<const JointSpecification> joints,
+                        ActionSettings& settings) {
+  settings.joints.assign(joints.begin(), joints.end());
+  for (const json& column : columns) {
+    settings.action_joints.push_back({column.at(0), column.at(1)});
+    if (settings.action_joints.back().joint_index >= joints.size() ||
+        settings.action_joints.back().action_kind > ActionKind::kVelocity) {
+      return Error{"sent the invalid action column " + column.dump()};
+    }
+  }
+  return {};
+}
+
+// Replaces the actions in chunk.positions by waypoints. Without a column, the arm stops.
+Result<> splice_actions(const ActionSettings& settings, const PolicyInput& input,
+                        PolicyChunk& chunk) {
+  const std::size_t column_count = settings.action_joints.size();
+  if (column_count == 0) {
+    static_cast<Trajectory&>(chunk) = plan_hold(settings, input);
     return {};
   }
-  chunk.step = from_seconds(std::clamp(description.at(0).get<double>(), 0.0, kMaxStepSeconds));
-  const std::size_t value_count = description.at(1).get<std::uint32_t>() * chunk.joint_count;
+  Result<PolicyChunk> result = resample_actions(settings, input,
+                                                {chunk.positions.size() / column_count,
+                                                 column_count,
+                                                 {chunk.positions.begin(), chunk.positions.end()}},
+                                                chunk.outputs);
+  RETURN_IF_ERROR(result);
+  result->state = std::move(chunk.state);
+  chunk = *std::move(result);
+  return {};
+}
+
+// `description` is [step_s, row_count, has_velocities], followed by the attachments and the action
+// columns if there are any. The result has the columns.
+Result<std::optional<ActionSettings>> decode_chunk(const json& description,
+                                                   std::span<const JointSpecification> joints,
+                                                   std::string_view& data, PolicyChunk& chunk) {
+  chunk.step = decode_seconds(description.at(0));
+  std::optional<ActionSettings> settings;
+  if (description.size() > 4) {
+    settings = {.action_step = std::max<Duration>(chunk.step, 1us)};
+    RETURN_IF_ERROR(decode_columns(description[4], joints, *settings));
+  }
+  const std::size_t value_count = description.at(1).get<std::uint32_t>() *
+                                  (settings ? settings->action_joints.size() : joints.size());
   RETURN_IF_ERROR(consume_values(data, value_count, chunk.positions));
-  return consume_values(data, description.at(2).get<bool>() ? value_count : 0, chunk.velocities);
+  RETURN_IF_ERROR(
+      consume_values(data, description.at(2).get<bool>() ? value_count : 0, chunk.velocities));
+  if (description.size() > 3) {
+    RETURN_IF_ERROR(decode_attachments(description[3], data, chunk));
+  }
+  return settings;
 }
 
 }  // namespace
@@ -126,6 +198,7 @@ void encode_warm_up(const ClusterConfig& config, Duration batch_timeout, std::st
   finish_message({{"type", "warm_up"},
                   {"joints", std::move(joints)},
                   {"accepts_progress", true},
+                  {"accepts_attachments", true},
                   {"batch_timeout_s", to_seconds(batch_timeout)},
                   {"max_batch", config.policy.max_batch},
                   {"horizon_s", to_seconds(config.control.horizon)}},
@@ -148,6 +221,7 @@ void encode_batch(std::span<const PolicyInput> inputs, std::span<const std::size
     header["observations"].push_back(encode_input(input, staged_batch, message));
     header["previous_plans"].push_back(
         encode_plan(input.previous_plan, input.joint_positions.size(), message));
+    header["contexts"].push_back(encode_context(input, message));
   }
   finish_message(header, message);
 }
@@ -167,7 +241,9 @@ Result<MessageSizes> decode_prefix(std::string_view prefix) {
 }
 
 Result<BufferSet> decode_reply(std::string_view data, std::string_view header,
-                               std::size_t joint_count, std::span<const std::size_t> input_indices,
+                               std::span<const JointSpecification> joints,
+                               std::span<const PolicyInput> inputs,
+                               std::span<const std::size_t> input_indices,
                                std::span<PolicyChunk> chunks, std::vector<InputFault>& faults) {
   faults.clear();
   try {
@@ -176,9 +252,22 @@ Result<BufferSet> decode_reply(std::string_view data, std::string_view header,
       return Error{"failed: " + reply["error"].get<std::string>()};
     }
     for (std::size_t index = 0; index < input_indices.size(); ++index) {
-      Trajectory& chunk = chunks[input_indices[index]];
-      chunk.joint_count = joint_count;
-      RETURN_IF_ERROR(decode_chunk(reply.at("chunks").at(index), data, chunk));
+      const std::size_t input_index = input_indices[index];
+      PolicyChunk& chunk = chunks[input_index];
+      chunk.clear();
+      chunk.joint_count = joints.size();
+      const json& description = reply.at("chunks").at(index);
+      if (description.is_null()) {
+        continue;
+      }
+      const auto settings = decode_chunk(description, joints, data, chunk);
+      RETURN_IF_ERROR(settings);
+      if (const Result<> result =
+              *settings ? splice_actions(**settings, inputs[input_index], chunk) : Result<>();
+          !result) {
+        chunk.clear();
+        faults.push_back({input_index, /*has_raised=*/false, result.error().message});
+      }
     }
     for (const json& fault : reply.value("faults", json::array())) {
       const std::size_t index = fault.at(0);

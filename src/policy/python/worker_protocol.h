@@ -38,7 +38,9 @@ void encode_batch(std::span<const PolicyInput> inputs, std::span<const std::size
 Result<MessageSizes> decode_prefix(std::string_view prefix);
 // The reply to a warm-up has no chunk. Returns the buffers that the brain must not write.
 Result<BufferSet> decode_reply(std::string_view data, std::string_view header,
-                               std::size_t joint_count, std::span<const std::size_t> input_indices,
+                               std::span<const JointSpecification> joints,
+                               std::span<const PolicyInput> inputs,
+                               std::span<const std::size_t> input_indices,
                                std::span<PolicyChunk> chunks, std::vector<InputFault>& faults);
 
 }  // namespace fleetbrain::python_protocol

@@ -108,6 +108,82 @@ TEST_F(PythonPolicyTest, PassesEachRobotsPreviousPlan) {
   }
 }
 
+TEST_F(PythonPolicyTest, PassesContextOutputsAndState) {
+  start_policy();
+  std::vector inputs{
+      make_policy_input(0, "attach", "{}"),
+      make_policy_input(1, "attach",
+                        "{'a': 5, 'b': [0, 0, True], 'c': {0.5: 2, 0.125: 1}, 'd': {}}"),
+      make_policy_input(2, "attach", "{}")};
+  inputs[0].state = "first";
+  PolicyInput& input = inputs[2];
+  input.state = "last";
+  input.sequence = PlanSequence{UINT64_MAX};
+  input.observation_time = RobotTime{1500ms};
+  input.scene_version = 3;
+  input.task = {"attach", "{}", /*has_permit=*/true, /*attempt=*/4, PickState::kInterrupted};
+  input.is_calibration = true;
+  chunks.resize(inputs.size());
+  ASSERT_EQ(get_error(policy->compute_chunks(inputs, chunks)), "");
+  EXPECT_EQ(chunks[0].state, "first 0 0.0 0 0 ASSIGNED CONTROL");
+  EXPECT_EQ(chunks[1].state, "");
+  EXPECT_THAT(chunks[1].outputs,
+              ElementsAre(OutputSeries{"a", {{0ms, 5}}}, OutputSeries{"b", {{0ms, 0}, {500ms, 1}}},
+                          OutputSeries{"c", {{125ms, 1}, {500ms, 2}}}));
+  EXPECT_EQ(chunks[2].state, "last 18446744073709551615 1.5 3 4 INTERRUPTED CALIBRATION");
+}
+
+TEST_F(PythonPolicyTest, InvalidAttachmentRefusesOnlyThatRobot) {
+  start_policy();
+  for (const auto& [outputs, expected_error] :
+       {std::pair{"{'grip force': 1}", "name 'grip force' is not"},
+        std::pair{"{'a': 1e999}", "not finite"}, std::pair{"{'a': [[1, 2]]}", "shape (1, 2)"},
+        std::pair{"{'a': {-1: 1}}", "time -1.0"}, std::pair{"{}", "expected at most 16384"}}) {
+    std::vector inputs{make_policy_input(0, "attach", outputs),
+                       make_policy_input(1, "attach", "{'a': 1}")};
+    inputs[0].state.resize(kMaxPolicyStateBytes);
+    chunks.resize(inputs.size());
+    ASSERT_EQ(get_error(policy->compute_chunks(inputs, chunks)), "");
+    ASSERT_EQ(policy->get_input_faults().size(), 1);
+    EXPECT_THAT(policy->get_input_faults()[0], FieldsAre(0, false, HasSubstr(expected_error)));
+    EXPECT_EQ(chunks[1].outputs.size(), 1);
+  }
+}
+
+TEST_F(PythonPolicyTest, MarksTheExample) {
+  start_policy();
+  ASSERT_EQ(run_batch({}), "");
+  ASSERT_EQ(run_batch({"purposes"}), "");
+  EXPECT_EQ(chunks[0].state, "WARM_UP CALIBRATION CONTROL");
+}
+
+TEST_F(PythonPolicyTest, SplicesActionsOntoTheCommittedMotion) {
+  start_policy();
+  std::vector inputs{
+      make_policy_input(0, "actions", "[[1], 10, {'shoulder': 'velocity'}, {'a': 2}, b's']"),
+      make_policy_input(1, "actions", "[[1e4, 0], 10]"),
+      make_policy_input(2, "actions", "[[1], 10, {'elbow': 'velocity'}]"),
+      make_policy_input(3, "actions", "[[1], 10]"), make_policy_input(4, "hold")};
+  chunks.resize(inputs.size());
+  ASSERT_EQ(get_error(policy->compute_chunks(inputs, chunks)), "");
+  for (const auto& [index, final_velocity] : {std::pair{0, 1.0}, std::pair{4, 0.0}}) {
+    const PolicyChunk& chunk = chunks[index];
+    ASSERT_GT(chunk.positions.size(), 2);
+    EXPECT_THAT(std::vector(chunk.positions.begin(), chunk.positions.begin() + 2),
+                ElementsAre(1.0625, 0.0625));
+    EXPECT_EQ(chunk.velocities[0], 0.25);
+    EXPECT_NEAR(chunk.velocities.end()[-2], final_velocity, 0.05);
+    EXPECT_EQ(chunk.positions.back(), 0.0625);
+  }
+  EXPECT_THAT(chunks[0].outputs, ElementsAre(OutputSeries{"a", {{0ms, 2}}}));
+  EXPECT_EQ(chunks[0].state, "s");
+  EXPECT_THAT(chunks[1].positions, testing::IsEmpty());
+  EXPECT_THAT(policy->get_input_faults(),
+              ElementsAre(FieldsAre(1, false, HasSubstr("joint \"shoulder\"")),
+                          FieldsAre(2, false, HasSubstr("columns['elbow']")),
+                          FieldsAre(3, false, HasSubstr("actions has shape (10, 1)"))));
+}
+
 TEST_F(PythonPolicyTest, BadInputOrOutputRefusesOnlyThatRobot) {
   start_policy();
   ASSERT_EQ(run_batch({"", "raise", "\xff", "refuse", "nan", "", "shape", ""}), "");

@@ -1,5 +1,6 @@
 """A policy whose behaviour is chosen by each robot's task id, for python_policy_test.cpp."""
 
+import ast
 import os
 import signal
 import subprocess
@@ -8,7 +9,15 @@ import time
 
 import numpy as np
 
-from fleetbrain.policy import Chunk, Observation, serve_policy
+from fleetbrain.policy import Chunk, Observation, Task, serve_policy
+
+
+def attach_values(entry: Observation, task: Task) -> Chunk:
+    """The task's payload is a Python literal of the outputs."""
+    context = (f" {entry.sequence} {entry.observation_time_s} {entry.scene_version} "
+               f"{task.attempt} {task.pick_state.name} {entry.purpose.name}")
+    return Chunk([[0, 0]], 0.25, outputs=ast.literal_eval(task.payload_text),
+                 state=entry.state and entry.state + context.encode())
 
 
 class ScriptedPolicy:
@@ -16,6 +25,7 @@ class ScriptedPolicy:
         self.call_count = 0
         self.is_broken = "broken" in sys.argv
         self.has_diverged = False
+        self.purposes: dict[str, None] = {}  # In the order of their first use.
 
     def describe_observation(self, entry: Observation) -> Chunk:
         assert entry.task is not None
@@ -29,6 +39,7 @@ class ScriptedPolicy:
 
     def compute_chunk(self, entry: Observation) -> Chunk | None:
         action = entry.task.id if entry.task else ""
+        self.purposes[entry.purpose.name] = None
         if action == "crash":
             os.kill(os.getpid(), signal.SIGKILL)
         elif action == "terminate":
@@ -44,6 +55,15 @@ class ScriptedPolicy:
             return Chunk([[os.getpid(), daemon.pid]], 0.1)
         elif action == "count":
             return Chunk([[self.call_count, entry.joint_positions[0]]], 0.1)
+        elif action == "attach" and entry.task:
+            return attach_values(entry, entry.task)
+        elif action == "actions" and entry.task:
+            row, *arguments = ast.literal_eval(entry.task.payload_text)
+            return Chunk.from_actions([row] * 10, *arguments)
+        elif action == "hold":
+            return Chunk.hold_position()
+        elif action == "purposes":
+            return Chunk([[0, 0]], 0.1, state=" ".join(self.purposes).encode())
         elif action == "continue":
             plan = entry.previous_plan
             return Chunk(plan.positions, plan.step_s, plan.velocities) if plan else None

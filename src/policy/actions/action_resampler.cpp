@@ -1,4 +1,4 @@
-#include "policy/openpi/action_resampler.h"
+#include "policy/actions/action_resampler.h"
 
 #include <fmt/format.h>
 
@@ -8,7 +8,7 @@
 
 #include "motion/joint_limits.h"
 #include "motion/motion_plan.h"
-#include "policy/openpi/reference_tracker.h"
+#include "policy/actions/reference_tracker.h"
 #include "protocol/conversion.h"
 #include "support/common/check.h"
 
@@ -72,7 +72,7 @@ Result<> validate_action(ActionKind kind, const JointSpecification& joint, doubl
 }
 
 // Converts `actions` to the joints' units, and unwraps the positions of continuous joints.
-Result<ActionMatrix> convert_actions(const OpenpiSettings& settings, const PolicyInput& input,
+Result<ActionMatrix> convert_actions(const ActionSettings& settings, const PolicyInput& input,
                                      ActionMatrix actions) {
   for (std::size_t row = 0; row < actions.row_count; ++row) {
     const auto values = std::span(actions.values).subspan(row * actions.column_count);
@@ -101,7 +101,7 @@ Result<ActionMatrix> convert_actions(const OpenpiSettings& settings, const Polic
 
 // Element i is the planned position i action steps after the observation. An arm joint's plan ends
 // at its range, so that no other joint waits for a motion that never runs.
-std::vector<double> compute_positions(const OpenpiSettings& settings, const PolicyInput& input,
+std::vector<double> compute_positions(const ActionSettings& settings, const PolicyInput& input,
                                       const ActionMatrix& actions, std::size_t column) {
   const OpenpiJoint& mapping = settings.action_joints[column];
   std::vector<double> positions{input.joint_positions[mapping.joint_index]};
@@ -172,7 +172,7 @@ struct JointPlan {
   ServoError servo;
 };
 
-JointPlan make_joint_plan(const OpenpiSettings& settings, const PolicyInput& input,
+JointPlan make_joint_plan(const ActionSettings& settings, const PolicyInput& input,
                           const ActionMatrix& actions, std::size_t column) {
   const OpenpiJoint& mapping = settings.action_joints[column];
   JointPlan plan{.joint_index = mapping.joint_index,
@@ -197,7 +197,7 @@ JointWaypoint sample_plan(const JointPlan& plan, Duration action_step, Duration 
 // Returns the time from `preferred_time` to `limit_time` at which `plans` are nearest to the end of
 // the committed motion. Distances are in seconds at max_velocity. The velocities distinguish the
 // two sides of a reversal.
-Duration find_nearest_time(const OpenpiSettings& settings, const PolicyInput& input,
+Duration find_nearest_time(const ActionSettings& settings, const PolicyInput& input,
                            std::span<const JointPlan> plans, Duration preferred_time,
                            Duration limit_time) {
   const auto positions =
@@ -224,7 +224,7 @@ Duration find_nearest_time(const OpenpiSettings& settings, const PolicyInput& in
 
 // Fills in `reference`, which has its step and its number of waypoints, from `start_time` of
 // `plan`.
-void compute_reference(const OpenpiSettings& settings, const PolicyInput& input,
+void compute_reference(const ActionSettings& settings, const PolicyInput& input,
                        const JointPlan& plan, Duration start_time, JointReference& reference) {
   const std::vector<double>& positions = plan.positions;
   Duration time = start_time;
@@ -254,7 +254,7 @@ double estimate_reach(const JointSpecification& joint, double velocity, double d
 // the first row of a steady motion moves on with each observation, so the arm never reaches it.
 // A distance that only max_acceleration prevents can be noise, so it counts only as far as the next
 // rows agree, and not if `has_stroke_begun`.
-bool can_reach_first_row(const OpenpiSettings& settings, std::span<const JointPlan> plans,
+bool can_reach_first_row(const ActionSettings& settings, std::span<const JointPlan> plans,
                          const Trajectory& committed, bool has_stroke_begun) {
   const auto committed_positions = get_last_waypoint(committed.positions, settings.joints.size());
   const auto velocities = get_last_waypoint(committed.velocities, settings.joints.size());
@@ -298,10 +298,32 @@ std::vector<JointReference> make_empty_references(std::size_t joint_count, Durat
       joint_count, {span / step_count, std::vector<JointWaypoint>(step_count + 1)});
 }
 
+// Moves each sample to the first waypoint that has reached its time. The references of `motion`
+// start at `start_time` of the actions.
+std::vector<OutputSeries> delay_outputs(std::span<const OutputSeries> outputs, Duration start_time,
+                                        const TrackedMotion& motion) {
+  const std::vector<Duration>& times = motion.reference_times;
+  std::vector<OutputSeries> delayed_outputs;
+  for (const OutputSeries& output : outputs) {
+    OutputSeries delayed{output.name, {}};
+    for (const OutputSample& sample : output.samples) {
+      if (const auto time = std::ranges::lower_bound(times, sample.offset - start_time);
+          time != times.end()) {
+        delayed.samples.push_back({motion.trajectory.step * (time - times.begin()), sample.value});
+      }
+    }
+    if (!delayed.samples.empty()) {
+      delayed_outputs.push_back(std::move(delayed));
+    }
+  }
+  return delayed_outputs;
+}
+
 }  // namespace
 
-Result<Trajectory> resample_actions(const OpenpiSettings& settings, const PolicyInput& input,
-                                    const ActionMatrix& model_actions) {
+Result<PolicyChunk> resample_actions(const ActionSettings& settings, const PolicyInput& input,
+                                     const ActionMatrix& model_actions,
+                                     std::span<const OutputSeries> outputs) {
   const Result<ActionMatrix> actions = convert_actions(settings, input, model_actions);
   RETURN_IF_ERROR(actions);
   const Duration action_span = settings.action_step * static_cast<std::int64_t>(actions->row_count);
@@ -339,13 +361,16 @@ Result<Trajectory> resample_actions(const OpenpiSettings& settings, const Policy
                  references[plan.joint_index]);
     }
   }
-  return track_references(settings.joints, input.committed_motion, references);
+  TrackedMotion motion = track_references(settings.joints, input.committed_motion, references);
+  std::vector<OutputSeries> delayed_outputs = delay_outputs(outputs, arm_time, motion);
+  return PolicyChunk{std::move(motion.trajectory), std::move(delayed_outputs)};
 }
 
-Trajectory plan_hold(const OpenpiSettings& settings, const PolicyInput& input) {
+Trajectory plan_hold(const ActionSettings& settings, const PolicyInput& input) {
   const Duration span = std::max(input.horizon - input.delay, kWaypointStep);
   return track_references(settings.joints, input.committed_motion,
-                          make_empty_references(settings.joints.size(), span));
+                          make_empty_references(settings.joints.size(), span))
+      .trajectory;
 }
 
 }  // namespace fleetbrain

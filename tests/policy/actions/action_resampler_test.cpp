@@ -1,4 +1,4 @@
-#include "policy/openpi/action_resampler.h"
+#include "policy/actions/action_resampler.h"
 
 #include <gmock/gmock.h>
 
@@ -9,7 +9,7 @@
 
 #include "motion/interpolation.h"
 #include "motion/motion_plan.h"
-#include "policy/openpi/reference_tracker.h"
+#include "policy/actions/reference_tracker.h"
 
 namespace fleetbrain {
 namespace {
@@ -132,8 +132,9 @@ INSTANTIATE_TEST_SUITE_P(AllKinds, ActionLoopTest,
                                                           Servo{0.05, 0.005})));
 
 // Plans from rest at position 0.04 for 15 equal rows.
-Result<Trajectory> resample_row(std::vector<JointSpecification> joints,
-                                std::vector<OpenpiJoint> mappings, const std::vector<double>& row) {
+Result<PolicyChunk> resample_row(std::vector<JointSpecification> joints,
+                                 std::vector<OpenpiJoint> mappings,
+                                 const std::vector<double>& row) {
   const std::vector<float> positions(joints.size(), 0.04F);
   const std::vector<float> velocities(joints.size());
   ActionMatrix actions{15, row.size(), {}};
@@ -155,6 +156,30 @@ TEST(ActionResamplerTest, WrappedPositionOfAContinuousJointIsReachedTheShorterWa
   const auto chunk = resample_row({{"wrist", JointType::kContinuous, 0, 0, 2, 10}},
                                   {{0, ActionKind::kPosition}}, {2 * std::numbers::pi - 0.1});
   EXPECT_NEAR(chunk->positions.back(), -0.1, 0.01);
+}
+
+// The actions ask for twice the joint's max_velocity, so they take at least twice their time.
+TEST(ActionResamplerTest, OutputWaitsUntilTheArmHasReachedItsAction) {
+  ActionMatrix actions{15, 1, {}};
+  for (std::size_t row = 1; row <= actions.row_count; ++row) {
+    actions.values.push_back(2 * to_seconds(kActionStep) * static_cast<double>(row));
+  }
+  const std::vector<OutputSeries> outputs{{"near", {{0ms, 0}, {300ms, 1}, {800ms, 2}}},
+                                          {"done", {{800ms, 1}}}};
+  const Result<PolicyChunk> chunk =
+      resample_actions({kActionStep, {{0}}, {{"wrist", JointType::kRevolute, -3, 3, 1, 20}}},
+                       {.joint_positions = {0},
+                        .joint_velocities = {0},
+                        .delay = 100ms,
+                        .horizon = 1s,
+                        .committed_motion = {1, 100ms, {0}, {0}}},
+                       actions, outputs);
+  ASSERT_TRUE(chunk);
+  ASSERT_EQ(chunk->outputs.size(), 1);
+  const std::vector<OutputSample>& samples = chunk->outputs[0].samples;
+  ASSERT_EQ(samples.size(), 2);
+  EXPECT_EQ(samples[0], (OutputSample{0ms, 0}));
+  EXPECT_NEAR(chunk->positions.at(samples[1].offset / chunk->step), 0.6, 0.05);
 }
 
 TEST(ActionResamplerTest, VelocitiesAreClippedScaledAndLimitedTogether) {
@@ -217,7 +242,8 @@ TEST(ReferenceTrackerTest, AccelerationDelaysTheReferenceAndKeepsItsPath) {
     references[1].waypoints.push_back({speed * speed / 2, speed});
   }
   const Trajectory chunk =
-      track_references(std::array{kWrist, kWrist}, {2, 25ms, {0, 0}, {0, 0}}, references);
+      track_references(std::array{kWrist, kWrist}, {2, 25ms, {0, 0}, {0, 0}}, references)
+          .trajectory;
   for (std::size_t index = 0; index < chunk.positions.size(); index += 2) {
     EXPECT_LT(chunk.velocities[index], 1.01);
     EXPECT_NEAR(chunk.positions[index + 1],
@@ -274,7 +300,7 @@ TEST(ActionResamplerTest, VelocityLimitDelaysTheGripperAndTheOtherJoints) {
 TEST(ActionResamplerTest, WrappedPositionIsAcceptedAfterSeveralTurns) {
   for (const float position : {-20.0F, 9.4F, 100.0F}) {
     const double wrapped = std::remainder(position + 0.1, 2 * std::numbers::pi);
-    const Result<Trajectory> chunk =
+    const Result<PolicyChunk> chunk =
         resample_actions({.action_step = kActionStep,
                           .action_joints = {{0}},
                           .joints = {{"wrist", JointType::kContinuous, 0, 0, 2, 10}}},
@@ -299,7 +325,7 @@ TEST(ActionResamplerTest, ArmThatStartsFromRestKeepsItsGrip) {
 TEST(ActionResamplerTest, RefusesActionsInOtherUnits) {
   for (const ActionKind kind : {ActionKind::kPosition, ActionKind::kDelta, ActionKind::kVelocity}) {
     for (const double value : {45.0, std::nan("")}) {
-      const Result<Trajectory> chunk = resample_row({kWrist}, {{0, kind}}, {value});
+      const Result<PolicyChunk> chunk = resample_row({kWrist}, {{0, kind}}, {value});
       ASSERT_FALSE(chunk);
       EXPECT_THAT(chunk.error().message, HasSubstr("joint \"wrist\""));
     }
@@ -353,7 +379,7 @@ double compute_opening(const std::vector<double>& positions, float gripper_veloc
   for (std::size_t row = 0; row < 15; ++row) {
     actions.values.insert(actions.values.end(), {positions[row % positions.size()], 0.08});
   }
-  const Result<Trajectory> chunk =
+  const Result<PolicyChunk> chunk =
       resample_actions({.action_step = kActionStep,
                         .action_joints = {{0}, {1}},
                         .joints = {{"shoulder", JointType::kRevolute, -3, 3, 2.5, 15}, kGripper}},

@@ -1,4 +1,4 @@
-#include "policy/openpi/reference_tracker.h"
+#include "policy/actions/reference_tracker.h"
 
 #include <algorithm>
 #include <cmath>
@@ -146,9 +146,9 @@ class JointTracker {
 
 }  // namespace
 
-Trajectory track_references(std::span<const JointSpecification> joints,
-                            const Trajectory& committed_motion,
-                            std::span<const JointReference> references) {
+TrackedMotion track_references(std::span<const JointSpecification> joints,
+                               const Trajectory& committed_motion,
+                               std::span<const JointReference> references) {
   const std::size_t start_index = committed_motion.positions.size() - joints.size();
   std::vector<JointTracker> trackers;
   trackers.reserve(joints.size());
@@ -161,14 +161,16 @@ Trajectory track_references(std::span<const JointSpecification> joints,
     return joints[joint].type != JointType::kGripper;
   };
   Trajectory chunk{.joint_count = joints.size(), .step = references.front().step};
+  std::vector<Duration> reference_times;
+  double phase = 0;
   const auto append_waypoint = [&] {
+    reference_times.push_back(from_seconds(phase * to_seconds(chunk.step)));
     for (const JointTracker& tracker : trackers) {
       chunk.positions.push_back(static_cast<float>(tracker.get_state().position));
       chunk.velocities.push_back(static_cast<float>(tracker.get_state().velocity));
     }
   };
   append_waypoint();
-  double phase = 0;
   for (std::size_t index = 1; index < references.front().waypoints.size(); ++index) {
     const double phase_increment = compute_phase_increment(joints, references, phase);
     phase += phase_increment;
@@ -194,7 +196,7 @@ Trajectory track_references(std::span<const JointSpecification> joints,
     }
     append_waypoint();
   }
-  return chunk;
+  return {std::move(chunk), std::move(reference_times)};
 }
 
 }  // namespace fleetbrain

@@ -1,0 +1,1 @@
+fleetbrain_add_test(action_splice fleetbrain::action_splice)
