@@ -265,12 +265,21 @@ Result<> record_revocation(const GlobalOptions& options, const RobotArguments& a
 Result<> run_disable(const GlobalOptions& options, const RobotArguments& arguments) {
   auto client = ApiClient::create_client(options);
   RETURN_IF_ERROR(client);
-  const auto robot = change_robot_access(*client, arguments.get_robot_path(arguments.robot),
-                                         "disable", /*keeps_disabled=*/true);
-  RETURN_IF_ERROR(robot);
-  if (const Result<> result = record_revocation(options, arguments, robot->at("key_generation"));
-      !result) {
-    print_diagnostic("Only the brains have recorded the revocation: {}\n", result.error().message);
+  // A recovery can discard the history that has confirmed the request, and repeats only the
+  // revocations that are recorded by then. So the confirmation that counts follows the record.
+  Result<Json> robot = Json();
+  for (Json recorded_generation;;) {
+    robot = change_robot_access(*client, arguments.get_robot_path(arguments.robot), "disable",
+                                /*keeps_disabled=*/true);
+    RETURN_IF_ERROR(robot);
+    const Json& generation = robot->at("key_generation");
+    if (std::exchange(recorded_generation, generation) == generation) {
+      break;
+    }
+    if (const Result<> result = record_revocation(options, arguments, generation); !result) {
+      print_diagnostic("Only the brains have recorded the revocation: {}\n",
+                       result.error().message);
+    }
   }
   print_outcome(options, *robot,
                 fmt::format("Robot {} is disabled, and its key is revoked. `robot enroll` issues a "

@@ -84,6 +84,14 @@ def test_refusal_of_one_task_after_unknown_outcome(
     assert (UNKNOWN_OUTCOME in result.stderr) == is_unknown
 
 
+def test_disable_is_repeated_if_a_recovery_has_discarded_it(brain: ScriptedBrain) -> None:
+    enabled = (200, {"mode": "cloud", "key_generation": 0})
+    disabled = (200, {"mode": "disabled", "key_generation": 1})
+    brain.replies = [enabled, disabled, enabled, disabled]
+    brain.run_command("robot", "disable", "north", 3)
+    assert brain.targets == ["/v1/sites/north/robots/3", "/v1/sites/north/robots/3/disable"] * 2
+
+
 def test_refusal_is_definite_beside_a_stopped_brain(cluster: LocalCluster) -> None:
     cluster.stop_brain(0)
     (cluster.directory / "secrets/admin.token").write_text("other")

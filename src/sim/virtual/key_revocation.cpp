@@ -7,10 +7,10 @@ namespace fleetbrain::sim {
 namespace {
 
 // Reads the robot's key generation, and posts `action` with it until that is confirmed, as the CLI
-// does. `handle_success` receives the resulting generation.
+// does. `handle_success` receives the resulting generation, and returns false to start again.
 ProcedureStep request_access_change(OperatorContext& context, const RobotLocation& location,
                                     std::string_view action,
-                                    std::function<void(std::uint32_t)> handle_success) {
+                                    std::function<bool(std::uint32_t)> handle_success) {
   const std::string path = fmt::format("/robots/{}", location.robot_id);
   const auto request = std::make_shared<OperatorRequest>(OperatorRequest{path, nullptr});
   return context.repeat_request(
@@ -22,8 +22,8 @@ ProcedureStep request_access_change(OperatorContext& context, const RobotLocatio
           const auto robot = nlohmann::json::parse(response.body);
           key_generation = robot.at("key_generation");
           if (!is_read || (action == "disable" && robot.at("mode") == "disabled")) {
-            handle_success(key_generation);
-            return true;
+            *request = {path, nullptr};
+            return handle_success(key_generation);
           }
         }
         if (is_read && (response.status == 200 || response.status == 404)) {
@@ -51,6 +51,7 @@ Procedure plan_key_revocation(OperatorContext& context, std::uint32_t robot, Dur
   context.reenrolled_robots.erase(robot);
   // Repeats the request until it is confirmed, and then reboots the robot.
   const auto change_access = [&](std::string_view action, bool installs_key) {
+    const auto recorded_generation = std::make_shared<std::uint32_t>();
     return request_access_change(
         context, location, action, [=, &context](std::uint32_t key_generation) {
           distribute_revocation(
@@ -59,8 +60,11 @@ Procedure plan_key_revocation(OperatorContext& context, std::uint32_t robot, Dur
           if (installs_key) {
             context.reenrolled_robots.insert(robot);
             context.fleet.install_key(robot, key_generation);
+          } else if (std::exchange(*recorded_generation, key_generation) != key_generation) {
+            return false;  // `robot disable` succeeds only by a confirmation after its record.
           }
           context.fleet.restart_robot(context.get_time(), robot);
+          return true;
         });
   };
   auto check_lockout = [=, &context, has_elapsed = context.wait_for(duration)] {
@@ -83,8 +87,8 @@ ProcedureStep repeat_enrollments(OperatorContext& context, std::uint32_t site) {
       for (const std::uint32_t robot : context.reenrolled_robots) {
         if (const RobotLocation& location = context.fleet.get_location(robot);
             location.site == site) {
-          requests->push_back(
-              request_access_change(context, location, "enroll", [](std::uint32_t) {}));
+          requests->push_back(request_access_change(context, location, "enroll",
+                                                    [](std::uint32_t) { return true; }));
         }
       }
     }
