@@ -104,6 +104,20 @@ paths:
         "503": {$ref: "#/components/responses/Unavailable"}
         4XX: {$ref: "#/components/responses/Refused"}
 
+  /v1/sites/{site}/tasks/{id}/trace:
+    parameters: [{$ref: "#/components/parameters/site"}, {$ref: "#/components/parameters/id"}]
+    get:
+      operationId: getTaskTrace
+      summary: Read where the time of each attempt went
+      x-role: read
+      responses:
+        "200":
+          description: The trace
+          content: {application/json: {schema: {$ref: "#/components/schemas/TaskTrace"}}}
+        "429": {$ref: "#/components/responses/Full"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
   /v1/sites/{site}/tasks/{id}/cancel:
     parameters: [{$ref: "#/components/parameters/site"}, {$ref: "#/components/parameters/id"}]
     post:
@@ -380,6 +394,20 @@ paths:
         "200":
           description: The status
           content: {application/json: {schema: {$ref: "#/components/schemas/SiteStatus"}}}
+        "429": {$ref: "#/components/responses/Full"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/sites/{site}/timings:
+    parameters: [{$ref: "#/components/parameters/site"}]
+    get:
+      operationId: getSiteTimings
+      summary: Read the slowest robots, and the peaks of demand
+      x-role: read
+      responses:
+        "200":
+          description: What the site's leader has received during its term
+          content: {application/json: {schema: {$ref: "#/components/schemas/SiteTimings"}}}
         "429": {$ref: "#/components/responses/Full"}
         "503": {$ref: "#/components/responses/Unavailable"}
         4XX: {$ref: "#/components/responses/Refused"}
@@ -903,7 +931,7 @@ components:
       type: object
       required: [attempt, robot, assigned_at, ended_at, outcome, failure_reason, doubt_reason,
                  resolution, reason, result]
-      properties:
+      properties: &attempt_properties
         attempt: {$ref: "#/components/schemas/Count"}
         robot: {$ref: "#/components/schemas/OptionalRobotNumber"}
         assigned_at: {$ref: "#/components/schemas/OptionalTime"}
@@ -914,6 +942,111 @@ components:
         resolution: &resolution {enum: [null, picked, queued, failed], description: By an operator}
         reason: &reason {type: [string, "null"], description: From the robot's program}
         result: &result {description: Any JSON value from the robot's program}
+    Quantiles:
+      description: Each is within 2.2%, up to 5.7 s. Null if no chunk had the part.
+      type: [object, "null"]
+      required: [p50_ms, p90_ms, p99_ms, max_ms]
+      properties:
+        p50_ms: {type: number}
+        p90_ms: {type: number}
+        p99_ms: {type: number}
+        max_ms: {type: number}
+    ChunkParts:
+      description: The parts from capture to downlink add up to a chunk's latency.
+      type: object
+      required: [capture, uplink, decoding, queue, model, downlink, start_wait, latency]
+      properties:
+        capture: {$ref: "#/components/schemas/Quantiles"}
+        uplink: {$ref: "#/components/schemas/Quantiles"}
+        decoding: {$ref: "#/components/schemas/Quantiles"}
+        queue: {$ref: "#/components/schemas/Quantiles"}
+        model: {$ref: "#/components/schemas/Quantiles"}
+        downlink: {$ref: "#/components/schemas/Quantiles"}
+        start_wait: {$ref: "#/components/schemas/Quantiles"}
+        latency: {$ref: "#/components/schemas/Quantiles"}
+    Timings:
+      description: What a robot has measured over an attempt, or over its last minute. Null if it has not reported that.
+      type: [object, "null"]
+      required: [duration_ms, chunks, fallback_ms, max_missed_chunks, parts]
+      properties:
+        duration_ms: {$ref: "#/components/schemas/Count"}
+        chunks: {$ref: "#/components/schemas/Count"}
+        fallback_ms: {$ref: "#/components/schemas/Count"}
+        max_missed_chunks: {type: integer, description: Consecutive requests without a usable chunk}
+        parts: {$ref: "#/components/schemas/ChunkParts"}
+    AttemptTrace:
+      type: object
+      required: [attempt, robot, assigned_at, ended_at, outcome, failure_reason, doubt_reason,
+                 resolution, reason, result, started_at, owners, omitted_owners, model_versions,
+                 steps, timings]
+      properties:
+        <<: *attempt_properties
+        started_at: {$ref: "#/components/schemas/OptionalTime"}
+        owners: {type: array, items: {type: integer}, description: The first three and the last}
+        omitted_owners: {$ref: "#/components/schemas/Count"}
+        model_versions: {type: array, items: {type: string}, description: The first and the last}
+        steps:
+          description: On the robot's clock, from the arrival of the assignment
+          type: [object, "null"]
+          required: [permit_requested_ms, permit_received_ms, grasped_ms, ended_ms]
+          properties:
+            permit_requested_ms: {$ref: "#/components/schemas/OptionalCount"}
+            permit_received_ms: {$ref: "#/components/schemas/OptionalCount"}
+            grasped_ms: {$ref: "#/components/schemas/OptionalCount"}
+            ended_ms: {$ref: "#/components/schemas/Count"}
+        timings: {$ref: "#/components/schemas/Timings"}
+    TaskTrace:
+      type: object
+      required: [id, state, submitted_at, attempts]
+      properties:
+        id: {$ref: "#/components/schemas/TaskId"}
+        state: {$ref: "#/components/schemas/TaskState"}
+        submitted_at: {$ref: "#/components/schemas/Time"}
+        attempts: {type: array, items: {$ref: "#/components/schemas/AttemptTrace"}}
+    Capacity:
+      description: Of the brains that report to the site, with the demand of other sites on them
+      type: [object, "null"]
+      required: [demand_hz, capacity_hz, busy_fraction, brains]
+      properties: &capacity_properties
+        demand_hz: {type: number}
+        capacity_hz: {type: number}
+        busy_fraction: {type: [number, "null"], description: Of the workers' time}
+        brains: {$ref: "#/components/schemas/Count"}
+    SiteTimings:
+      type: object
+      required: [slowest_robots, pools]
+      properties:
+        slowest_robots:
+          description: The ten with the highest p99 latency in their last minute
+          type: array
+          items:
+            type: object
+            required: [id, mode, pool, access_point, owner, timings]
+            properties:
+              pool: {type: string}
+              id: {$ref: "#/components/schemas/RobotNumber"}
+              mode: {type: string}
+              access_point: {type: string}
+              owner: {type: [integer, "null"]}
+              timings: {$ref: "#/components/schemas/Timings"}
+        pools:
+          type: array
+          items:
+            type: object
+            required: [name, horizon_ms, typical_parts, capacity_peaks]
+            properties:
+              name: {type: string}
+              horizon_ms: {type: number}
+              typical_parts: {$ref: "#/components/schemas/ChunkParts"}
+              capacity_peaks:
+                description: For each 5 minutes of the last day, the 10 s with the highest demand
+                type: array
+                items:
+                  type: object
+                  required: [start, demand_hz, capacity_hz, busy_fraction, brains]
+                  properties:
+                    <<: *capacity_properties
+                    start: {$ref: "#/components/schemas/Time"}
     Group:
       type: object
       required: [group, tasks, total, open]
@@ -1068,13 +1201,14 @@ components:
       type: object
       required: [id, state, robots, site_robots, active_robots, shed_robots, demand_hz, capacity_hz,
                  load, rate_hz, idle_rate_hz, hold_time_p99_ms, idle_robots, held_robots,
-                 max_rate_hz, required_horizon_ms, zone, joined, pool, model_version]
+                 max_rate_hz, required_horizon_ms, zone, joined, pool, model_version, busy_fraction]
       properties:
         id: {type: integer}
         state: {enum: [serving, not_ready, draining, lost]}
         zone: {type: string, description: Empty for the default zone}
         pool: {type: string}
         model_version: {type: [string, "null"]}
+        busy_fraction: {type: [number, "null"], description: Of its workers' recent time}
         joined: {type: boolean, description: True if no configuration file lists the brain}
         robots: {$ref: "#/components/schemas/Count"}
         site_robots: {$ref: "#/components/schemas/Count"}
@@ -1109,8 +1243,9 @@ components:
     Sample:
       type: object
       required: [time, cloud_robots, local_robots, ticks, fallback_ticks, turnaround_p50_ms,
-                 turnaround_p99_ms, queued_tasks, picked_tasks]
+                 turnaround_p99_ms, queued_tasks, picked_tasks, capacity]
       properties:
+        capacity: {$ref: "#/components/schemas/Capacity"}
         time: {$ref: "#/components/schemas/Time"}
         turnaround_p50_ms: {type: number}
         turnaround_p99_ms: {type: number}
@@ -1263,7 +1398,7 @@ components:
       type: object
       required: [id, mode, reason, access_point, boot_count, key_generation, owner, standby, labels,
                  task_id, failed_grasps, suspended, sync_age_ms, turnaround_ms, simulated,
-                 offline_since, doubt_task_id,
+                 offline_since, doubt_task_id, timings,
                  sdk_version, trial_task_in_ms, quarantined, quarantine_cause,
                  quarantine_ends_in_ms, secret_number, pool, enrolled_pool, model_version]
       properties:
@@ -1293,6 +1428,7 @@ components:
         offline_since: {type: [string, "null"], format: date-time}
         sync_age_ms: {type: [integer, "null"]}
         turnaround_ms: {type: [number, "null"]}
+        timings: {$ref: "#/components/schemas/Timings"}
         timeline: {type: array, items: {$ref: "#/components/schemas/RobotEvent"}}
     RobotPage:
       type: object

@@ -7,6 +7,7 @@
 #include "api/robot_names.h"
 #include "api/routes.h"
 #include "api/task_json.h"
+#include "api/timing_json.h"
 #include "config/pools.h"
 #include "ledger/leader/fleet_monitor.h"
 #include "ledger/state/responses.h"
@@ -129,6 +130,7 @@ void write_robot_fields(JsonWriter& writer, const proto::RobotStatus& robot) {
       .add_number_or_null("turnaround_ms", robot.turnaround_us() > 0, robot.turnaround_us() / 1e3);
   robot.offline_since_ms() != 0 ? writer.add_time("offline_since", robot.offline_since_ms())
                                 : writer.add_null("offline_since");
+  write_timings(writer, "timings", robot.has_recent_timings(), robot.recent_timings());
 }
 
 void write_event(JsonWriter& writer, const proto::RobotEvent& event) {

@@ -13,6 +13,7 @@ void add_resolutions_route(ApiHandler& api);
 void add_pick_routes(ApiHandler& api);
 void add_status_routes(ApiHandler& api);
 void add_robot_routes(ApiHandler& api);
+void add_timing_routes(ApiHandler& api);
 void add_dashboard_routes(ApiHandler& api);
 void add_ledger_routes(ApiHandler& api);
 void add_resume_route(ApiHandler& api);

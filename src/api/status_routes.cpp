@@ -5,6 +5,7 @@
 #include "api/robot_names.h"
 #include "api/routes.h"
 #include "api/task_json.h"
+#include "api/timing_json.h"
 #include "ledger/leader/fleet_monitor.h"
 #include "ledger/state/responses.h"
 #include "support/common/check.h"
@@ -54,6 +55,7 @@ void write_brain(JsonWriter& writer, const proto::BrainSummary& brain) {
       .add_number("capacity_hz", report.capacity_hz())
       .add_number_or_null("load", report.capacity_hz() > 0,
                           report.demand_hz() / report.capacity_hz())
+      .add_number_or_null("busy_fraction", report.has_busy_fraction(), report.busy_fraction())
       .add_number("rate_hz", report.rate_hz())
       .add_number("idle_rate_hz", report.idle_rate_hz())
       .add_number_or_null("max_rate_hz", report.max_rate_hz() > 0, report.max_rate_hz())
@@ -154,8 +156,14 @@ void write_sample(JsonWriter& writer, const proto::FleetSample& sample) {
       .add_number("turnaround_p99_ms", sample.turnaround_p99_us() / 1e3)
       .add_number_or_null("queued_tasks", sample.has_queued_task_count(),
                           sample.queued_task_count())
-      .add_number_or_null("picked_tasks", sample.has_pick_count(), sample.pick_count())
-      .end_object();
+      .add_number_or_null("picked_tasks", sample.has_pick_count(), sample.pick_count());
+  if (sample.has_capacity()) {
+    write_capacity_fields(writer.begin_object("capacity"), sample.capacity());
+    writer.end_object();
+  } else {
+    writer.add_null("capacity");
+  }
+  writer.end_object();
 }
 
 void write_hold(JsonWriter& writer, const proto::SiteStatus& status) {

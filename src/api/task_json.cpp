@@ -227,18 +227,23 @@ void write_attempt_fields(JsonWriter& writer, const proto::AttemptRecord& attemp
 void write_attempts(JsonWriter& writer, const proto::Task& task) {
   writer.begin_array("attempts");
   for (const proto::AttemptRecord& attempt : list_attempts(task)) {
-    write_attempt_fields(writer.begin_object(), attempt);
-    writer.add_string_or_null("outcome", get_enum_name(kOutcomeNames, attempt.outcome()))
-        .add_time_or_null("assigned_at", attempt.has_assign_delay_ms(),
-                          task.submit_time_ms() + attempt.assign_delay_ms())
-        .add_time_or_null("ended_at", attempt.outcome() != proto::AttemptRecord::OUTCOME_NONE,
-                          task.submit_time_ms() + attempt.end_delay_ms())
-        .end_object();
+    write_attempt(writer.begin_object(), task, attempt);
+    writer.end_object();
   }
   writer.end_array();
 }
 
 }  // namespace
+
+void write_attempt(JsonWriter& writer, const proto::Task& task,
+                   const proto::AttemptRecord& attempt) {
+  write_attempt_fields(writer, attempt);
+  writer.add_string_or_null("outcome", get_enum_name(kOutcomeNames, attempt.outcome()))
+      .add_time_or_null("assigned_at", attempt.has_assign_delay_ms(),
+                        task.submit_time_ms() + attempt.assign_delay_ms())
+      .add_time_or_null("ended_at", attempt.outcome() != proto::AttemptRecord::OUTCOME_NONE,
+                        task.submit_time_ms() + attempt.end_delay_ms());
+}
 
 Result<> validate_identifier(std::string_view name, const json& value) {
   return is_identifier(value) ? Result<>() : make_identifier_error(name, value);

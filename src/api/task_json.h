@@ -32,6 +32,9 @@ Result<std::vector<proto::ResolveRequest>> parse_resolutions(std::string_view bo
 Result<> validate_identifier(std::string_view name, const nlohmann::json& value);
 
 void write_task(JsonWriter& writer, const proto::Task& task);
+// Writes the fields into an open object.
+void write_attempt(JsonWriter& writer, const proto::Task& task,
+                   const proto::AttemptRecord& attempt);
 void write_event(JsonWriter& writer, const proto::TaskEvent& event, std::string_view cursor);
 void write_labels(JsonWriter& writer, std::string_view label_set);
 std::string_view get_reason_name(proto::UnassignableReason reason);

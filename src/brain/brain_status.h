@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <string>
 
+#include "brain/brain_timings.h"
 #include "brain/transport/bulk_load.h"
 #include "fleetbrain/time.h"
 #include "proto/load.pb.h"
@@ -68,6 +69,7 @@ struct BrainStatus {
   Duration decoding_time{};
   double decoding_capacity_hz = 0;
   BrainCounters counters;
+  BrainTimings timings;
   VersionMismatches version_mismatches;
   BulkLoad bulk_load;
 };

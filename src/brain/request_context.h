@@ -53,6 +53,11 @@ struct RequestContext {
   StateSource state_source = StateSource::kUnstated;
   std::uint64_t attempt = 0;  // Of the task.
 
+  // For TimingMeter.
+  std::uint32_t model_version_hash = 0;
+  Duration queue_time{};
+  Duration model_time{};
+
   // The start delay of a chunk that is probably sent by `likely_time`, and almost certainly by
   // `safe_time`. Time beyond the coverage is fallback, so there only the likely case counts.
   [[nodiscard]] Duration choose_delay(BrainTime likely_time, BrainTime safe_time) const {

@@ -6,6 +6,7 @@
 #include "cli/api_client.h"
 #include "cli/command.h"
 #include "cli/robot_query.h"
+#include "cli/trace_output.h"
 #include "config/cluster_secret_file.h"
 #include "config/pools.h"
 #include "config/secrets.h"
@@ -230,8 +231,14 @@ Result<> run_show(const GlobalOptions& options, const RobotArguments& arguments)
   Json timeline = Json::array();
   std::ranges::transform(robot->at("timeline"), std::back_inserter(timeline), flatten_leases);
   robot->erase("timeline");
+  const Json timings = robot->value("timings", Json());
+  robot->erase("timings");
   print_fields(flatten_leases(*robot));
   fmt::print("\n");
+  if (!timings.is_null()) {
+    print_timings(timings);
+    fmt::print("\n");
+  }
   print_table(timeline, {"time", "event", "owner", "mode", "reason"});
   return {};
 }

@@ -5,6 +5,7 @@
 #include "cli/command.h"
 #include "cli/resolution_file.h"
 #include "cli/task_file.h"
+#include "cli/trace_output.h"
 #include "support/common/check.h"
 
 namespace fleetbrain {
@@ -219,6 +220,13 @@ Result<> run_show(const GlobalOptions& options, const TaskArguments& arguments) 
   return print_task(options, get_json(options, arguments.get_task_path()));
 }
 
+Result<> run_trace(const GlobalOptions& options, const TaskArguments& arguments) {
+  const Result<Json> trace = get_json(options, arguments.get_task_path() + "/trace");
+  RETURN_IF_ERROR(trace);
+  options.is_json ? print_json(*trace) : print_trace(*trace);
+  return {};
+}
+
 Result<> run_cancel(const GlobalOptions& options, const TaskArguments& arguments) {
   return print_task(options, post_json(options, arguments.get_task_path() + "/cancel"));
 }
@@ -338,13 +346,15 @@ void add_task_commands(CLI::App& app, const GlobalOptions& options) {
       ->capture_default_str();
 
   CLI::App& show = group.add_command("show", "Show one task", run_show);
+  CLI::App& trace =
+      group.add_command("trace", "Show where the time of each attempt went", run_trace);
   CLI::App& cancel = group.add_command("cancel", "Cancel a task that has not started", run_cancel);
   CLI::App& resolve =
       group.add_command("resolve", "Record what became of a task in doubt", run_resolve);
   CLI::App& retry = group.add_command("retry", "Queue a failed task again", run_retry);
   CLI::App& set_priority =
       group.add_command("set-priority", "Change a task's priority", run_set_priority);
-  for (CLI::App* command : {&show, &cancel, &resolve, &retry, &set_priority}) {
+  for (CLI::App* command : {&show, &trace, &cancel, &resolve, &retry, &set_priority}) {
     command->add_option("id", arguments.id, "The task's id")->required();
   }
   set_priority.add_option("priority", arguments.priority, "Higher runs first")->required();

@@ -38,13 +38,14 @@ struct RobotCore::Implementation {
         journal(journal_content, credentials.identity, environment),
         attempts(shared, journal),
         grips(options->joints, shared, journal, attempts),
+        timings(*options, shared, attempts, journal, environment),
         chunks(get_context(environment, credentials)),
         ledger(get_context(environment, credentials), chunks, journal, credentials.seed_endpoints,
                random) {}
 
   SessionContext get_context(RobotEnvironment& environment, const RobotCredentials& credentials) {
-    return {*options, shared,   environment, message_sender,
-            leases,   attempts, counters,    credentials.pool};
+    return {*options, shared,   environment, message_sender,  leases,
+            attempts, counters, timings,     credentials.pool};
   }
 
   void read_tick_events() {
@@ -92,6 +93,7 @@ struct RobotCore::Implementation {
   }
 
   void run_due_work(RobotTime now) {
+    timings.observe_state(now, leases.get_boot_count());
     chunks.handle_timeout(now);
     if (leases.send_due_probes(now, chunks.get_round_trip(), chunks.get_awaited_sequence(now)) &&
         leases.get_detector().needs_reference_probe()) {
@@ -111,6 +113,7 @@ struct RobotCore::Implementation {
   OutcomeJournal journal;
   AttemptTracker attempts;
   GripRecorder grips;
+  TimingRecorder timings;
   ChunkSession chunks;
   LedgerSession ledger;
   RobotTime call_time = RobotTime::max();  // Of the newest datagram or timeout.

@@ -210,6 +210,11 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
   EncodedFrame take_frame() override { return observations_.take_frame(); }
   SensorFrame get_oldest_frame() const override { return observations_.get_oldest_frame(); }
 
+  CaptureTime get_capture_time(RobotTime observation_time) const override {
+    return {observations_.compute_lead_time(observation_time),
+            read_robot_clock() - observation_time};
+  }
+
   RuntimeOptions options_;
   JournalFile journal_file_;
   RobotSocket socket_;

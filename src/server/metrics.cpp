@@ -1,47 +1,17 @@
-#include <prometheus/metric_family.h>
-#include <prometheus/text_serializer.h>
-
 #include <fstream>
 #include <nlohmann/json.hpp>
-#include <sstream>
 
 #include "api/robot_names.h"
 #include "ledger/numbering/generation.h"
 #include "ledger/state/responses.h"
+#include "server/metric_list.h"
 #include "server/server_status.h"
+#include "server/timing_metrics.h"
 #include "support/common/text.h"
 #include "support/common/timespec.h"
 
 namespace fleetbrain {
 namespace {
-
-using Labels = std::vector<prometheus::ClientMetric::Label>;
-
-class MetricList {
- public:
-  // A name that ends in "_total" is a counter, and any other is a gauge.
-  template <typename Value>
-  void add_metric(const std::string& name, std::string_view help, Value value, Labels labels = {}) {
-    auto family = std::ranges::find(families_, name, &prometheus::MetricFamily::name);
-    if (family == families_.end()) {
-      const auto type = name.ends_with("_total") ? prometheus::MetricType::Counter
-                                                 : prometheus::MetricType::Gauge;
-      family = families_.insert(family, {name, std::string(help), type});
-    }
-    prometheus::ClientMetric& metric = family->metric.emplace_back();
-    metric.label = std::move(labels);
-    metric.counter.value = metric.gauge.value = static_cast<double>(value);
-  }
-
-  [[nodiscard]] std::string serialize_metrics() const {
-    std::ostringstream stream;
-    prometheus::TextSerializer().Serialize(stream, families_);
-    return stream.str();
-  }
-
- private:
-  std::vector<prometheus::MetricFamily> families_;
-};
 
 void add_bulk_metrics(const BulkLoad& load, MetricList& list) {
   list.add_metric("fleetbrain_bulk_utilization_ratio", "Traffic of large requests over its limit.",
@@ -339,6 +309,7 @@ HttpResponse render_metrics(const ServerStatus& status, const ClusterConfig& con
   for (const auto& [site_id, site] : status.led_sites) {
     add_site_metrics(site, get_site_label(config, site_id), list);
   }
+  add_timing_metrics(status, config, list);
   add_ledger_metrics(status.ledger, list);
   add_network_metrics(status, list);
   add_process_metrics(status, list);

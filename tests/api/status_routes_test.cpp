@@ -28,7 +28,8 @@ TEST_F(StatusRoutesTest, CountsRobotsByModeAndAccessPoint) {
   EXPECT_EQ(status["history"], json::parse(R"([{"time": "2027-01-08T00:00:04.000Z",
       "cloud_robots": 1, "local_robots": 2, "ticks": 200, "fallback_ticks": 50,
       "turnaround_p50_ms": 61.5, "turnaround_p99_ms": 61.5,
-      "queued_tasks": 0, "picked_tasks": 0}])"));
+      "queued_tasks": 0, "picked_tasks": 0,
+      "capacity": {"brains": 4, "busy_fraction": null, "capacity_hz": 1332, "demand_hz": 0}}])"));
 
   json page = get_json(kSitePath + "/robots?mode=local&limit=1");
   EXPECT_EQ(page["robots"][0]["id"], 2);

@@ -37,7 +37,10 @@ TEST_F(HistoryTest, PickLeavesTwoSmallRecords) {
   for (const auto& [key, value] : site.store.values) {
     byte_count += old_values.contains(key) ? 0 : key.size() + value.size();
   }
-  EXPECT_LE(byte_count, 80);
+  proto::Task traces;
+  *traces.mutable_traces() = get_task("order-0123456789").traces();
+  EXPECT_LE(byte_count - traces.ByteSizeLong(), 80);
+  EXPECT_LE(traces.ByteSizeLong(), 10);  // The robot has sent no part of its own.
 }
 
 TEST_F(HistoryTest, CountsPerDaySurviveAClockThatStepsBack) {

@@ -163,6 +163,9 @@ def test_every_operation_matches_its_schemas(create_cluster: Callable[..., Local
         status = client.call("getSiteStatus", history=5)
         assert status["access_points"] and status["brains"] and status["history"]
         assert client.call("getRobot", robot=0)["timeline"]
+        task_id = client.call("readPicks")["picks"][0]["task_id"]
+        assert client.call("getTaskTrace", id=task_id)["attempts"][-1]["timings"]
+        wait_until(lambda: client.call("getSiteTimings")["slowest_robots"])
         assert client.call("listRobots", limit=5)["next"] == 4
         wait_until(lambda: len(client.call("listTasks", state="started")["tasks"]) >= 3)
 

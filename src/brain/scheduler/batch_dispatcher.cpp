@@ -67,8 +67,8 @@ void BatchDispatcher::handle_batch_completion(BrainTime now, std::size_t worker_
              std::ranges::count(has_valid_chunk_, true) == 0) {
     outcome = BatchOutcome::kUnrepresentative;
   }
-  const FinishedBatch batch =
-      state_.workers.finish_batch(now - delivery_delay, worker_index, outcome);
+  FinishedBatch batch = state_.workers.finish_batch(now - delivery_delay, worker_index, outcome);
+  state_.timings.record_batch_end(now, worker_index, batch.request_contexts);
   defers_suspects_ |=
       batch.is_trial() && (std::ranges::any_of(faults, &InputFault::has_raised) ||
                            state_.isolation.awaits_clearance(batch.request_contexts[0].robot_key));
@@ -320,6 +320,7 @@ void BatchDispatcher::start_batch(BrainTime now, std::size_t worker_index, bool 
   task_calibration_.handle_batch_start(now, worker_index, inputs);
   state_.planner.record_batch_start(now);
   ++state_.counters.batch_count;
+  state_.timings.record_batch_start(now, worker_index, inputs.size());
   last_batch_time_ = now;
   state_.workers.start_batch(now, worker_index, inputs.size(), std::move(contexts), is_trial);
   environment_.start_batch(worker_index, std::move(inputs));

@@ -33,6 +33,7 @@ void ChunkScheduler::update_config(const ClusterConfig& config) {
   state_.admission.update_config(config.control);
   state_.isolation.update_config(config.control);
   state_.workers.update_config(config);
+  state_.timings.set_model_version(config.policy.model_version);
   replies_.update_config(config);
   intake_.update_config(config);
 }
@@ -118,7 +119,8 @@ BrainStatus ChunkScheduler::get_status(BrainTime now) const {
       .hold_time_p99 = robot_count > 0 ? replies_.compute_hold_time_p99() : Duration{},
       .decoding_time = decoding_.get_meter().get_mean_time(),
       .decoding_capacity_hz = decoding_.get_meter().compute_capacity_hz(),
-      .counters = state_.counters};
+      .counters = state_.counters,
+      .timings = state_.timings.get_timings(now)};
   for (const RobotService* robot : admission.get_robots()) {
     if (robot->state == ServiceState::kShed) {
       ++status.shed_robot_count;

@@ -206,6 +206,7 @@ void ReplySender::send_chunk(BrainTime now, const RequestContext& request_contex
   if (stamp->is_hold) {
     ++state_.counters.held_chunk_count;
   } else {
+    state_.timings.record_chunk(request_context);
     hold_times_[state_.counters.chunk_count++ % hold_times_.size()] =
         now - request_context.get_last_packet_time();
   }
@@ -222,6 +223,7 @@ void ReplySender::transmit_chunk(BrainTime now, const RequestContext& request_co
   chunk.set_sequence(request_context.sequence.value);
   chunk.set_epoch(request_context.epoch.value);
   chunk.set_brain_id(state_.brain_id.value);
+  state_.timings.fill_chunk(request_context, chunk);
   encode_trajectory(trajectory, *chunk.mutable_trajectory());
   chunk.clear_outputs();
   chunk.clear_policy_state();

@@ -54,7 +54,8 @@ RequestContext make_request_context(BrainTime arrival_time, const Endpoint& sour
           .arrival_time = arrival_time,
           .extra_reply_count = std::min(request.extra_reply_count(), kMaxExtraReplyCount),
           .state_source = decode_state_source(request),
-          .attempt = request.task().attempt()};
+          .attempt = request.task().attempt(),
+          .model_version_hash = request.model_version_hash()};
 }
 
 RobotDemand decode_demand(const RequestContext& request_context,
@@ -123,6 +124,7 @@ std::optional<RequestContext> RequestIntake::authorize_request(BrainTime now,
     }
   }
   robot.last_sequence = request_context.sequence;
+  state_.timings.record_request(robot.service.site_id, request);
   return request_context;
 }
 

@@ -6,6 +6,7 @@
 #include "brain/scheduler/input_pool.h"
 #include "brain/scheduler/output_monitor.h"
 #include "brain/scheduler/request_planner.h"
+#include "brain/scheduler/timing_meter.h"
 #include "brain/transport/channel_table.h"
 
 namespace fleetbrain {
@@ -27,6 +28,7 @@ struct SchedulerState {
   bool is_draining = false;
   std::size_t max_batch_bytes = SIZE_MAX;  // See DecodingLimits.
   BrainCounters counters;
+  TimingMeter timings{workers.get_worker_count()};
   Duration example_time{};  // Of the newest calibration with the policy's example input.
 
   [[nodiscard]] bool can_serve(BrainTime now) const {

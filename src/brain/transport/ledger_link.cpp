@@ -144,6 +144,7 @@ proto::LoadReport LedgerLink::count_robots(BrainTime now, const BrainStatus& sta
   report.set_capacity_error(static_cast<float>(status.capacity_error));
   report.set_demand_hz(static_cast<float>(status.demand_hz));
   report.set_degradation(status.degradation);
+  report.set_busy_fraction(static_cast<float>(status.timings.busy_fraction));
   report.set_robot_count(static_cast<std::uint32_t>(status.robot_count));
   report.set_active_robot_count(static_cast<std::uint32_t>(status.active_robot_count));
   report.set_task_robot_count(task_robot_count);

@@ -132,6 +132,7 @@ void FleetMonitor::record_sync(BrainTime now, RobotId robot_id, const proto::Syn
   view.tick_count = sync.tick_count();
   view.fallback_tick_count = sync.fallback_tick_count();
   view.turnaround_us = sync.turnaround_us();
+  timings_.record_sync(now, robot_id, sync);
   view.access_point.assign(sync.access_point(), 0, kMaxAccessPointBytes);
   view.link = sync.has_link() ? std::optional(sync.link()) : std::nullopt;
   const proto::RobotMode mode = get_reported_mode(sync);
@@ -182,6 +183,7 @@ void FleetMonitor::sample_fleet(BrainTime now) {
   }
   sample.set_turnaround_p50_us(compute_percentile(turnarounds, 50));
   sample.set_turnaround_p99_us(compute_percentile(turnarounds, 99));
+  *sample.mutable_capacity() = timings_.sample_capacity(now);
   sample.set_queued_task_count(context_.state.get_tasks().get_task_count(proto::TASK_STATE_QUEUED));
   context_.placement.sample_demand(now, context_.state);
   sample.set_pick_count(context_.state.get_history().get_record().pick_count());
@@ -211,6 +213,7 @@ proto::SiteStatus FleetMonitor::get_site_status(BrainTime now, std::size_t sampl
   status.set_quarantined_robot_count(quarantined_robot_count_);
   status.set_suspended_robot_count(suspended_robot_count_);
   context_.availability.annotate_status(now, status);
+  timings_.describe_pick_cycles(status);
   describe_hold(context_.state.get_history(), context_.state.get_robots(), status);
   status.mutable_robot_counts()->Add(site_counts_.begin(), site_counts_.end());
   for (const auto& [name, view] : access_points_) {
@@ -241,6 +244,14 @@ proto::SiteStatus FleetMonitor::get_site_status(BrainTime now, std::size_t sampl
       samples_.end() - static_cast<std::ptrdiff_t>(std::min(sample_count, samples_.size())),
       samples_.end());
   return status;
+}
+
+void FleetMonitor::describe_timings(BrainTime now, proto::SiteStatus& status) const {
+  timings_.describe_site(now, status);
+  for (proto::RobotStatus& robot : *status.mutable_slowest_robots()) {
+    const RobotId robot_id{robot.robot_id()};
+    robot = describe_robot(now, robot_id, context_.state.get_robots().get_robot(robot_id));
+  }
 }
 
 proto::LedgerResponse FleetMonitor::get_robot_status(BrainTime now, RobotId robot_id) const {
@@ -403,6 +414,7 @@ proto::RobotStatus FleetMonitor::describe_robot(BrainTime now, RobotId robot_id,
     status.set_trial_delay_ms(static_cast<std::uint32_t>((std::max(*trial_time, now) - now) / 1ms));
   }
   quarantines_.describe_quarantine(now, status);
+  timings_.describe_timings(now, status);
   status.set_is_link_fault(is_link_fault(status.mode(), view.reason, view.link));
   status.set_path_fault(get_path_fault(status.mode(), view.reason, view.link));
   status.set_sdk_version(robot.sdk_version());

@@ -13,6 +13,7 @@
 #include "ledger/leader/link_summary.h"
 #include "ledger/leader/quarantine_list.h"
 #include "ledger/leader/task_dispatcher.h"
+#include "ledger/leader/timing_monitor.h"
 
 namespace fleetbrain {
 
@@ -36,6 +37,9 @@ class FleetMonitor {
   void refresh_robot(BrainTime now, RobotId robot_id);
   // Counts the robots by mode. Call it about once a second; get_site_status reads the result.
   void sample_fleet(BrainTime now);
+  TimingMonitor& get_timings() { return timings_; }
+  // For SiteStatusRequest.includes_timings.
+  void describe_timings(BrainTime now, proto::SiteStatus& status) const;
 
   [[nodiscard]] proto::SiteStatus get_site_status(BrainTime now, std::size_t sample_count) const;
   [[nodiscard]] proto::LedgerResponse get_robot_status(BrainTime now, RobotId robot_id) const;
@@ -92,6 +96,7 @@ class FleetMonitor {
   std::map<std::string, AccessPointView> access_points_;
   proto::FleetSample next_sample_;
   std::deque<proto::FleetSample> samples_;
+  TimingMonitor timings_{context_};
 };
 
 }  // namespace fleetbrain

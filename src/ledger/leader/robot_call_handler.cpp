@@ -78,7 +78,8 @@ bool can_wake_up(const proto::SyncRequest& sync) {
 bool has_change(const proto::RobotOperation& operation) {
   return !operation.outcomes().empty() || operation.has_lease_change() ||
          operation.has_started_attempt() || operation.has_release() || operation.claims_task() ||
-         operation.has_report() || !operation.labels().empty();
+         operation.has_report() || !operation.labels().empty() ||
+         !operation.traced_attempts().empty();
 }
 
 // For a robot that has booted before the cluster had named pools.
@@ -190,6 +191,8 @@ void RobotCallHandler::handle_sync(BrainTime now, const proto::RobotCall& call,
   const bool is_current_boot = get_boot_status(call) == SyncReply::BOOT_STATUS_CURRENT;
   if (accepts_outcomes(call)) {
     plan_outcomes(sync, is_current_boot, plan);
+    plan_traces(context_, sync, plan);
+    monitor_.get_timings().record_plan(plan);
   }
   Advice advice;
   if (std::uint64_t& sync_id = sessions_[robot_id].sync_id;

@@ -429,6 +429,9 @@ LedgerResponse SiteLeader::read_state(BrainTime now, const LedgerRequest& reques
     case LedgerRequest::kGetSiteStatus:
       *response.mutable_site_status() =
           monitor_.get_site_status(now, request.get_site_status().sample_count());
+      if (request.get_site_status().includes_timings()) {
+        monitor_.describe_timings(now, *response.mutable_site_status());
+      }
       return response;
     case LedgerRequest::kListRobots:
       *response.mutable_robot_page() = monitor_.list_robots(now, request.list_robots());

@@ -7,8 +7,6 @@ namespace {
 
 using proto::AttemptRecord;
 
-constexpr int kMaxAttemptRecordCount = 32;
-
 AttemptRecord describe_newest_attempt(const proto::Task& task) {
   AttemptRecord record;
   record.set_attempt(task.attempt());

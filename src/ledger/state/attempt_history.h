@@ -8,6 +8,8 @@
 // The history of a task's attempts.
 namespace fleetbrain {
 
+inline constexpr int kMaxAttemptRecordCount = 32;
+
 // In the order of their numbers.
 std::vector<proto::AttemptRecord> list_attempts(const proto::Task& task);
 

@@ -5,6 +5,7 @@
 
 #include "ledger/released_ids/released_tasks.h"
 #include "ledger/state/assignment_hold.h"
+#include "ledger/state/attempt_traces.h"
 #include "ledger/state/responses.h"
 #include "ledger/state/state_records.h"
 #include "ledger/state/task_attempts.h"
@@ -325,6 +326,9 @@ void SiteState::update_robot(TaskTransaction& transaction, const proto::RobotOpe
   for (const proto::Outcome& outcome : operation.outcomes()) {
     record_reported_positions(transaction, outcome);
     record_outcome(transaction, robot_id, outcome);
+  }
+  for (const proto::Outcome& report : operation.traced_attempts()) {
+    store_reported_trace(transaction, robot_id, report);
   }
   const BootCount boot_count{operation.boot_count()};
   if (get_ledger_version() >= kLedgerVersion2) {

@@ -1,6 +1,7 @@
 #include "ledger/state/task_attempts.h"
 
 #include "ledger/state/attempt_history.h"
+#include "ledger/state/attempt_traces.h"
 #include "ledger/state/retry_policy.h"
 
 namespace fleetbrain {
@@ -45,6 +46,7 @@ void assign_next_task(TaskTransaction& transaction, const proto::RobotOperation&
   task.set_robot_id(robot_id.value);
   task.set_boot_count(claim.boot_count());
   task.set_assign_delay_ms(transaction.command.time_ms() - task.submit_time_ms());
+  trace_transition(transaction, task, TASK_STATE_ASSIGNED);
   transaction.change_state(std::move(task), TASK_STATE_ASSIGNED);
 }
 
@@ -66,6 +68,7 @@ void start_attempt(TaskTransaction& transaction, RobotId robot_id, BootCount boo
                                                     ? transaction.history.get_record().pick_count()
                                                     : 0);
     }
+    trace_transition(transaction, started_task, TASK_STATE_STARTED);
     transaction.change_state(std::move(started_task), TASK_STATE_STARTED);
   }
 }

@@ -3,6 +3,7 @@
 #include "ledger/released_ids/released_outcomes.h"
 #include "ledger/released_ids/released_tasks.h"
 #include "ledger/state/attempt_history.h"
+#include "ledger/state/attempt_traces.h"
 #include "ledger/state/retry_policy.h"
 #include "ledger/state/task_attempts.h"
 #include "ledger/state/unreported_attempts.h"
@@ -169,6 +170,7 @@ void record_feed_positions(TaskTransaction& transaction, const std::optional<pro
 void record_current_outcome(TaskTransaction& transaction, proto::Task task,
                             const Outcome& outcome) {
   const Outcome::Kind kind = outcome.kind();
+  add_reported_trace(transaction, task, RobotId{task.robot_id()}, outcome);
   // The task's own fields describe an ordinary pick.
   if (outcome.has_details() || task.state() == TASK_STATE_IN_DOUBT) {
     add_reported_attempt(task, RobotId{task.robot_id()}, outcome, transaction.command.time_ms());

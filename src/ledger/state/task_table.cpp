@@ -85,6 +85,9 @@ std::size_t get_content_bytes(const proto::Task& task) {
   for (const proto::AttemptRecord& attempt : task.attempts()) {
     byte_count += attempt.ByteSizeLong();
   }
+  for (const proto::AttemptTrace& trace : task.traces()) {
+    byte_count += trace.ByteSizeLong();
+  }
   return byte_count;
 }
 

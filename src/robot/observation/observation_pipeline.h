@@ -29,6 +29,10 @@ class ObservationPipeline {
   EncodedFrame take_frame() { return std::exchange(frame_, {}); }
   Result<> check_sensors(std::size_t byte_budget);
   [[nodiscard]] SensorFrame get_oldest_frame() const { return oldest_frame_; }
+  // From the start of the newest job, if images are compressed ahead of their request.
+  [[nodiscard]] Duration compute_lead_time(RobotTime observation_time) const {
+    return options_.jpeg.tensor_names.empty() ? 0ns : observation_time - start_time_;
+  }
 
   // When the newest call of prepare_observation must be repeated; RobotTime::max() if it need not
   // be, or if this function has returned that time before.

@@ -6,6 +6,7 @@
 #include "fleetbrain/result.h"
 #include "fleetbrain/time.h"
 #include "proto/robot_packet.pb.h"
+#include "protocol/chunk_timing.h"
 #include "protocol/picture.h"
 #include "support/common/datagram.h"
 
@@ -34,6 +35,12 @@ struct FrameEncoding {
 struct EncodedFrame {
   FrameEncoding encoding;  // As used. The encoder may drop the reference.
   SharedPicture picture;   // nullptr if the observation has no video.
+};
+
+// The time that reading and encoding the sensors takes, on either side of the observation time.
+struct CaptureTime {
+  Duration before_observation{};
+  Duration after_observation{};
 };
 
 struct UpcomingRequest {
@@ -74,6 +81,10 @@ class RobotEnvironment : public DatagramSink {
   virtual Result<> check_sensors(std::size_t /*byte_budget*/) { return {}; }
   // The oldest data of the newest capture_observation or check_sensors.
   [[nodiscard]] virtual SensorFrame get_oldest_frame() const { return {}; }
+  // Of the capture_observation that has just returned.
+  [[nodiscard]] virtual CaptureTime get_capture_time(RobotTime /*observation_time*/) const {
+    return {};
+  }
 
   // Sees every message that is sent.
   virtual void observe_uplink(RobotTime /*now*/, const Endpoint& /*destination*/,
@@ -81,6 +92,9 @@ class RobotEnvironment : public DatagramSink {
   // Sees every authentic message, duplicates included, before the core decides anything.
   virtual void observe_downlink(RobotTime /*now*/, const Endpoint& /*source*/,
                                 const proto::DownlinkMessage& /*message*/) {}
+  // Sees the first copy of each chunk that answers a pending request.
+  virtual void observe_chunk_timing(RobotTime /*now*/, PlanSequence /*sequence*/,
+                                    const ChunkTiming& /*timing*/) {}
 };
 
 }  // namespace fleetbrain

@@ -156,6 +156,9 @@ Result<> ChunkSession::send_request(RobotTime now) {
   encode_scheduling_fields(now, header.sequence, request);
   RETURN_IF_ERROR(encoder_.encode_request(
       header, snapshot, get_link().get_observation_budget(activity_), get_turnaround(), request));
+  const CaptureTime capture =
+      request.omits_observation() ? CaptureTime{} : context_.environment.get_capture_time(now);
+  context_.timings.fill_chunk_request(snapshot, request);
   if (!context_.message_sender.send_message(
           now, grant.endpoint, message,
           std::min(Duration{request.max_delay_ns()}, get_period() + get_turnaround()),
@@ -172,7 +175,7 @@ Result<> ChunkSession::send_request(RobotTime now) {
       now + timing_.choose_reply_timeout(now, is_request_fragmented_, request.omits_observation()) +
       get_link().get_pacing_time(message.GetCachedSize());
   // A request without a reply supersedes an older refusal.
-  if (cycle_.add_request({header, activity_, overdue_time}) > newest_replied_sequence_) {
+  if (cycle_.add_request({header, activity_, overdue_time, capture}) > newest_replied_sequence_) {
     clear_refusal();
   }
   return {};
@@ -244,6 +247,7 @@ void ChunkSession::handle_chunk(RobotTime now, const proto::Chunk& message) {
   header.start_time = header.observation_time + delay;
   header.trimmed_time = clamp_nanoseconds(message.trimmed_ns(), delay);
   const Result<bool> result = accept_chunk(now, header, message);
+  context_.timings.record_chunk(now, header, request->capture, message, result && *result);
   if (!accept_schedule(now, *request, message.schedule())) {
     return;
   }

@@ -200,6 +200,7 @@ void LedgerSession::handle_sync_reply(RobotTime now, const Endpoint& source,
       std::exchange(leader_term_, reply.leader_term()) != reply.leader_term();
   const std::size_t saved_count = journal_.handle_sync_reply(reply);
   context_.counters.saved_outcome_count += saved_count;
+  context_.timings.handle_sync_reply(reply);
   retry_count_ = saved_count > 0 ? 0 : retry_count_;
 
   if (reply.boot_status() == proto::SyncReply::BOOT_STATUS_FENCED) {
@@ -375,6 +376,7 @@ void LedgerSession::encode_sync_request(RobotTime now, proto::SyncRequest& reque
   request.set_fallback_tick_count(
       context_.shared.fallback_tick_count.load(std::memory_order_relaxed));
   request.set_turnaround_us(static_cast<std::uint32_t>(chunks_.get_turnaround() / 1us));
+  context_.timings.fill_sync_request(now, request);
 }
 
 Duration LedgerSession::draw_retry_interval() {

@@ -6,6 +6,7 @@
 
 #include "fleetbrain/robot_types.h"
 #include "robot/control/chunk_pool.h"
+#include "robot/platform/robot_environment.h"
 
 namespace fleetbrain {
 
@@ -13,6 +14,7 @@ struct PendingRequest {
   ChunkHeader header;  // Its start_time is the earliest one.
   Activity activity = Activity::kIdle;
   RobotTime overdue_time;  // RobotTime::max() once the robot no longer awaits the reply.
+  CaptureTime capture;
 };
 
 // Decides when the next chunk request is sent, and records those that have no reply yet.

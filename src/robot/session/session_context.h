@@ -2,6 +2,7 @@
 
 #include "robot/picks/attempt_tracker.h"
 #include "robot/session/grant_manager.h"
+#include "robot/session/timing_recorder.h"
 
 namespace fleetbrain {
 
@@ -14,6 +15,7 @@ struct SessionContext {
   GrantManager& leases;
   AttemptTracker& attempts;
   RobotCounters& counters;
+  TimingRecorder& timings;
   std::string pool{};  // See RobotCredentials.
 };
 

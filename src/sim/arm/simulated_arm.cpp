@@ -232,6 +232,17 @@ void SimulatedArm::observe_uplink(RobotTime /*now*/, const Endpoint& /*destinati
   record_uplink(message, clock_, robot_, context_.history);
 }
 
+void SimulatedArm::observe_chunk_timing(RobotTime now, PlanSequence sequence,
+                                        const ChunkTiming& timing) {
+  if (timing[ChunkPart::kModel]) {
+    ChunkTimingEvent event{clock_.to_run_time(now), robot_, sequence.value};
+    for (std::size_t index = 0; index < event.parts_us.size(); ++index) {
+      event.parts_us[index] = static_cast<std::uint32_t>(timing.values[index].value() / 1us);
+    }
+    context_.history.record_event(event);
+  }
+}
+
 void SimulatedArm::observe_downlink(RobotTime now, const Endpoint& /*source*/,
                                     const proto::DownlinkMessage& message) {
   has_session_update_ |= message.has_sync_reply();

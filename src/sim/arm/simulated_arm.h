@@ -104,6 +104,8 @@ class SimulatedArm final : private RobotEnvironment {
                       const proto::UplinkMessage& message) override;
   void observe_downlink(RobotTime now, const Endpoint& source,
                         const proto::DownlinkMessage& message) override;
+  void observe_chunk_timing(RobotTime now, PlanSequence sequence,
+                            const ChunkTiming& timing) override;
 
   void change_scene(Duration now);
   void schedule_scene_change(Duration now);

@@ -10,7 +10,8 @@ namespace {
 auto tie_vectors(RobotEvents& events) {
   return std::tie(events.power_ons, events.power_offs, events.tick_runs, events.requests,
                   events.replies, events.chunk_replays, events.grants, events.scene_changes,
-                  events.roaming_gaps, events.traffic, events.motion, events.tracking);
+                  events.roaming_gaps, events.traffic, events.motion, events.tracking,
+                  events.chunk_timings);
 }
 
 template <typename T>
@@ -108,6 +109,11 @@ void RobotHistory::index_exchanges() {
           std::ranges::equal_range(events.chunk_replays, reply.time, {}, &ChunkReplayEvent::time);
       exchange.is_chunk_replayed =
           std::ranges::count(replays, reply.sequence, &ChunkReplayEvent::sequence) > 0;
+    }
+  }
+  for (const ChunkTimingEvent& timing : events.chunk_timings) {
+    if (const Exchange* found = find_exchange(timing.sequence)) {
+      exchanges[found - exchanges.data()].timing = &timing;
     }
   }
 }

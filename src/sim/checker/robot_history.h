@@ -19,6 +19,7 @@ struct RobotEvents {
   std::vector<RequestEvent> requests;
   std::vector<ReplyEvent> replies;
   std::vector<ChunkReplayEvent> chunk_replays;
+  std::vector<ChunkTimingEvent> chunk_timings;
   std::vector<GrantEvent> grants;
   std::vector<SceneChangeEvent> scene_changes;
   std::vector<RoamingGapEvent> roaming_gaps;
@@ -37,6 +38,7 @@ struct Exchange {
   // The copy that may run. Two copies of a brain can stamp different start times, so it is the
   // first one that is not late or, if all are late, the first.
   const ReplyEvent* chunk = nullptr;
+  const ChunkTimingEvent* timing = nullptr;  // Null for a held chunk.
   bool has_go_local = false;
   bool is_chunk_replayed = false;  // The first copy is a replay, whose delay the simulator chose.
 

@@ -6,6 +6,12 @@ namespace {
 constexpr std::size_t kSlowSubjectCount = 10;
 // In the order of TimePart.
 constexpr auto kPartNames = std::to_array<const char*>({
+    "Active arms: capture and encoding",
+    "Active arms: uplink",
+    "Active arms: decoding",
+    "Active arms: queue",
+    "Active arms: model",
+    "Active arms: downlink",
     "Active arms: observation to arrival",
     "Active arms: arrival to start",
     "Idle arms: observation to arrival",

@@ -12,6 +12,13 @@ namespace fleetbrain::sim {
 
 // The parts of a chunk's life, and the phases in which many robots wait for cloud control.
 enum class TimePart : std::uint8_t {
+  // In the order of ChunkTimingEvent::parts_us.
+  kActiveCapture,
+  kActiveUplink,
+  kActiveDecoding,
+  kActiveQueue,
+  kActiveModel,
+  kActiveDownlink,
   kActiveLatency,
   kActiveStartWait,
   kIdleLatency,

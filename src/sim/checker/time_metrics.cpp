@@ -30,6 +30,16 @@ class TimeMeter {
  private:
   void add_sample(TimePart part, Duration duration) { budget_.add_sample(part, duration, name_); }
 
+  void add_chunk_parts(const ChunkTimingEvent& timing, std::uint32_t brain) {
+    if (std::exchange(brain_, brain) != brain) {
+      exchange_name_ = name_ + " on " + format_brain_name(brain);
+    }
+    for (std::size_t index = 0; index < timing.parts_us.size(); ++index) {
+      budget_.add_sample(static_cast<TimePart>(index), 1us * timing.parts_us[index],
+                         exchange_name_);
+    }
+  }
+
   // Until the first chunk that the robot requests from `start` on, or until its power-off.
   void measure_wait(TimePart part, const Boot& boot, Duration start) {
     const auto span = std::ranges::find_if(boot.spans, [&](const TickSpan& other) {
@@ -63,6 +73,9 @@ class TimeMeter {
         add_sample(period != nullptr ? TimePart::kActiveStartWait : TimePart::kIdleStartWait,
                    span.start - *exchange->chunk_arrival);
       }
+      if (is_measured && period != nullptr && exchange->timing != nullptr) {
+        add_chunk_parts(*exchange->timing, request.brain);
+      }
       if (is_measured && period != nullptr && period == previous_period) {
         add_sample(TimePart::kActiveChunkInterval, span.start - previous->start);
       }
@@ -84,6 +97,8 @@ class TimeMeter {
   const RobotHistory& robot_;
   TimeBudgetTotals& budget_;
   std::string name_ = robot_.get_name();
+  std::optional<std::uint32_t> brain_;  // Of exchange_name_.
+  std::string exchange_name_;
   CoarseHistogram latencies_;
 };
 

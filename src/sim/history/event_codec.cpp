@@ -108,8 +108,11 @@ bool consume_value(std::string_view& input, T& value) {
       input.remove_prefix(size);
       return true;
     } else {
-      value.resize(size);
-      return std::ranges::all_of(value, [&](auto& item) { return consume_value(input, item); });
+      if constexpr (requires { value.resize(size); }) {
+        value.resize(size);
+      }
+      return value.size() == size &&
+             std::ranges::all_of(value, [&](auto& item) { return consume_value(input, item); });
     }
   } else {
     bool is_valid = true;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <boost/describe.hpp>
 #include <cstdint>
 #include <optional>
@@ -90,6 +91,15 @@ struct ReplyEvent {
 BOOST_DESCRIBE_STRUCT(ReplyEvent, (),
                       (time, robot, sequence, epoch, brain, is_chunk, go_local_reason, delay,
                        is_hold))
+
+// The product's own account of the chunk in the ReplyEvent of the same time.
+struct ChunkTimingEvent {
+  Duration time{};
+  std::uint32_t robot = 0;
+  std::uint64_t sequence = 0;
+  std::array<std::uint32_t, 6> parts_us{};  // Capture, uplink, decoding, queue, model and downlink.
+};
+BOOST_DESCRIBE_STRUCT(ChunkTimingEvent, (), (time, robot, sequence, parts_us))
 
 // Marks the chunk's ReplyEvent of the same time as a copy that the simulator injected.
 struct ChunkReplayEvent {
@@ -475,6 +485,6 @@ using Event =
                  ResolveEvent, LedgerResetEvent, ActivityEvent, RealTimeEvent, ChunkReplayEvent,
                  WorkerFailureEvent, TrackingEvent, ReplicaOutdatedEvent, ResumeEvent,
                  EventPageEvent, PurgeEvent, IdReuseEvent, AlarmEvent, FinalPickEvent,
-                 BrainStartEvent, BrainTerminationEvent, BrainExitEvent>;
+                 BrainStartEvent, BrainTerminationEvent, BrainExitEvent, ChunkTimingEvent>;
 
 }  // namespace fleetbrain::sim

@@ -48,7 +48,8 @@ constexpr auto kTypeNames = std::to_array<std::string_view>({"power_on",
                                                              "final_pick",
                                                              "brain_start",
                                                              "brain_termination",
-                                                             "brain_exit"});
+                                                             "brain_exit",
+                                                             "chunk_timing"});
 static_assert(kTypeNames.size() == std::variant_size_v<Event>);
 
 // Writes kFailedGrasp as "failed_grasp".

@@ -7,7 +7,9 @@
 namespace fleetbrain::sim {
 namespace {
 
-std::string format_milliseconds(double value) { return fmt::format("{:.0f}", value); }
+std::string format_milliseconds(double value) {
+  return fmt::format("{:.{}f}", value, value < 10 ? 1 : 0);
+}
 
 TextTable make_subject_table(const std::string& title, const std::vector<SlowSubject>& subjects) {
   TextTable table{{title, "Chunks", "Latency p50, ms", "p99"}};

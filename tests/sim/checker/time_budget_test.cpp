@@ -28,11 +28,19 @@ TEST_F(CheckerTest, TimeBudgetHasEachPartAndNamesTheSlowest) {
   power_on(-5s);
   add_fallback(-5s, -3s);
   add_cloud_control(-3s, 10s, 3, 55ms);
+  for (const Event& event : std::vector(events)) {
+    if (const auto* reply = std::get_if<ReplyEvent>(&event)) {
+      add_event(ChunkTimingEvent{
+          reply->time, reply->robot, reply->sequence, {1000, 7000, 2000, 10'000, 30'000, 6000}});
+    }
+  }
   for (const unsigned thread_count : {1, 4}) {
     const TimeBudget budget = make_report(thread_count).time_budget;
     EXPECT_THAT(
         budget.parts,
         testing::AllOf(
+            has_part("Active arms: uplink", 99, 7, 7, "north/1 on brain 3"),
+            has_part("Active arms: model", 99, 30, 30, "north/1 on brain 3"),
             has_part("Active arms: observation to arrival", 99, 55, 55, "north/1"),
             has_part("Active arms: arrival to start", 99, 5, 5, "north/1"),
             has_part("Active arms: start to the next chunk's start", 99, 100, 100, "north/1"),
