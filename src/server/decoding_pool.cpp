@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "server/required_thread.h"
+#include "server/simulated_decoding.h"
 
 namespace fleetbrain {
 namespace {
@@ -57,6 +58,9 @@ void DecodingPool::start_job(std::size_t decoder_index, DecodingJob job) {
 Result<SharedTensors> DecodingPool::run_job(DecodingJob job, VideoDecoder& video_decoder) const {
   if (job.frame == nullptr) {
     return observation_decoder_.decode_tensors(std::move(job.tensors));
+  }
+  if (has_picture_log()) {
+    return run_simulated_job(std::move(job));
   }
   ObservationVideo video{video_decoder, job.frame->reference.get()};
   Result<SharedTensors> tensors =

@@ -3,6 +3,7 @@
 #include "policy/openpi/openpi_policy.h"
 #include "policy/python/python_policy.h"
 #include "policy/simulated/simulated_policy.h"
+#include "policy/simulated/simulated_video.h"
 #include "protocol/keys.h"
 #include "server/decoding_pool.h"
 #include "server/memory_limit.h"
@@ -28,7 +29,8 @@ AdapterSettings select_own_settings(AdapterSettings settings, BrainId brain_id) 
 
 DecodingLimits get_decoding_limits(const ConfigFile& config, BrainId brain_id) {
   if (config.adapter.kind == PolicyKind::kSimulated) {
-    return {};
+    return has_picture_log() ? DecodingLimits{.decoder_count = 2, .max_picture_bytes = SIZE_MAX}
+                             : DecodingLimits{};
   }
   return compute_decoding_limits(read_memory_limit(), count_usable_cores(),
                                  config.cluster.find_brain(brain_id)->worker_count);

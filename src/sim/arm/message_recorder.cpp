@@ -29,7 +29,7 @@ void record_pick_steps(const proto::SyncReply& reply, Duration now, const RobotL
 }  // namespace
 
 void record_uplink(const proto::UplinkMessage& message, const RobotClock& clock,
-                   std::uint32_t robot, HistoryWriter& history) {
+                   std::uint32_t robot, VideoModel& video, HistoryWriter& history) {
   if (!message.has_chunk_request()) {
     return;
   }
@@ -40,6 +40,12 @@ void record_uplink(const proto::UplinkMessage& message, const RobotClock& clock,
   std::uint32_t observation_bytes = 0;
   for (const proto::Tensor& tensor : request.tensors()) {
     observation_bytes += static_cast<std::uint32_t>(tensor.data().size());
+  }
+  if (request.has_frame()) {
+    const auto [frame, jpeg_bytes] =
+        video.record_request(time, request.sequence(), observation_bytes);
+    history.record_event(frame);
+    observation_bytes = jpeg_bytes;
   }
   history.record_event(RequestEvent{time, robot, request.sequence(), request.grant().epoch(),
                                     request.grant().brain_id(), start_time - time,

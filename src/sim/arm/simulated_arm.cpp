@@ -60,7 +60,8 @@ SimulatedArm::SimulatedArm(const ArmContext& context, std::uint32_t robot,
       location_(location),
       options_(std::move(options)),
       credentials_(std::move(credentials)),
-      permit_lead_time_(get_permit_lead_time(context.scenario)) {}
+      permit_lead_time_(get_permit_lead_time(context.scenario)),
+      video_(context.scenario, robot) {}
 
 void SimulatedArm::power_on(Duration now, std::string_view journal, const RobotClock& clock) {
   CHECK(!core_);
@@ -209,7 +210,7 @@ void SimulatedArm::write_journal(JournalWriteMode mode, std::string_view bytes) 
 }
 
 Result<> SimulatedArm::capture_observation(
-    RobotTime /*now*/, std::size_t byte_budget,
+    RobotTime now, std::size_t byte_budget,
     google::protobuf::RepeatedPtrField<proto::Tensor>& tensors) {
   thread_local Tensor scene_tensor;
   toy_arm::encode_scene(cell_.get_scene(), scene_tensor);
@@ -219,7 +220,12 @@ Result<> SimulatedArm::capture_observation(
     effect.mutable_name()->assign(kInputEffectTensorName);
     effect.mutable_data()->assign(1, static_cast<char>(*input_effect));
   }
-  if (byte_budget > scene_tensor.data.size()) {
+  if (byte_budget <= scene_tensor.data.size()) {
+    return {};
+  }
+  if (video_.is_active()) {
+    video_.encode_frame(now, byte_budget, scene_tensor.data.size(), *tensors.Add());
+  } else {
     proto::Tensor& image = *tensors.Add();
     image.mutable_name()->assign("image");
     image.mutable_data()->resize(byte_budget - scene_tensor.data.size());
@@ -229,7 +235,7 @@ Result<> SimulatedArm::capture_observation(
 
 void SimulatedArm::observe_uplink(RobotTime /*now*/, const Endpoint& /*destination*/,
                                   const proto::UplinkMessage& message) {
-  record_uplink(message, clock_, robot_, context_.history);
+  record_uplink(message, clock_, robot_, video_, context_.history);
 }
 
 void SimulatedArm::observe_chunk_timing(RobotTime now, PlanSequence sequence,

@@ -8,6 +8,7 @@
 #include "robot/robot_core.h"
 #include "sim/arm/motion_monitor.h"
 #include "sim/arm/robot_clock.h"
+#include "sim/arm/video_model.h"
 #include "sim/arm/work_cell.h"
 #include "sim/history/tick_recorder.h"
 #include "sim/scenario/scenario.h"
@@ -98,6 +99,11 @@ class SimulatedArm final : private RobotEnvironment {
  private:
   void send_datagram(const Endpoint& destination, std::string_view packet) override;
   void write_journal(JournalWriteMode mode, std::string_view bytes) override;
+  bool prepare_observation(RobotTime /*now*/, const UpcomingRequest& request) override {
+    video_.set_request(request);
+    return true;
+  }
+  EncodedFrame take_frame() override { return video_.take_frame(); }
   Result<> capture_observation(RobotTime now, std::size_t byte_budget,
                                google::protobuf::RepeatedPtrField<proto::Tensor>& tensors) override;
   void observe_uplink(RobotTime now, const Endpoint& destination,
@@ -146,6 +152,7 @@ class SimulatedArm final : private RobotEnvironment {
   std::shared_ptr<const RobotOptions> options_;
   RobotCredentials credentials_;
   Duration permit_lead_time_;
+  VideoModel video_;
   const Fault* fault_ = nullptr;
   std::optional<TaskDefect> task_defect_;  // Of the newest attempt.
   Duration next_motion_flush_time_{};

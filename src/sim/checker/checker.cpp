@@ -73,6 +73,7 @@ class ShardChecker {
   void check_robot(const RobotHistory& robot, Totals& totals) const {
     totals.fleet.robots += robot.robot < context_.robots.size() ? 1 : 0;
     check_motion_safety(robot, totals);
+    check_video_references(robot, totals);
     check_recovery(robot, availability_, totals);
     check_input_isolation(robot, availability_, totals);
     measure_ticks(robot, totals);

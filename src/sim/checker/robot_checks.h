@@ -9,6 +9,9 @@ namespace fleetbrain::sim {
 // P1, P2, P6 and P7.
 void check_motion_safety(const RobotHistory& robot, Totals& totals);
 
+// P7 for video: a chunk comes only from a frame that was decoded with its reference.
+void check_video_references(const RobotHistory& robot, Totals& totals);
+
 // P4 and the recovery figures.
 void check_recovery(const RobotHistory& robot, const Availability& availability, Totals& totals);
 

@@ -20,6 +20,8 @@ struct RobotEvents {
   std::vector<ReplyEvent> replies;
   std::vector<ChunkReplayEvent> chunk_replays;
   std::vector<ChunkTimingEvent> chunk_timings;
+  std::vector<FrameEvent> frames;
+  std::vector<PictureEvent> pictures;
   std::vector<GrantEvent> grants;
   std::vector<SceneChangeEvent> scene_changes;
   std::vector<RoamingGapEvent> roaming_gaps;

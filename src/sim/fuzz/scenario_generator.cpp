@@ -14,6 +14,7 @@
 #include "sim/fuzz/task_faults.h"
 #include "sim/fuzz/timing_stage.h"
 #include "sim/fuzz/upgrade_stage.h"
+#include "sim/fuzz/video_stage.h"
 #include "sim/fuzz/zone_stage.h"
 #include "sim/world/fault_plan.h"
 
@@ -191,7 +192,7 @@ constexpr std::array kStages = {
     &draw_base_scenario, &draw_upgrades,  &draw_operator_faults, &draw_bad_inputs,
     &draw_task_faults,   &draw_timing,    &draw_idle_mode,       &draw_contention,
     &draw_task_features, &draw_retention, &draw_zones,           &draw_link_limits,
-    &draw_decoding,
+    &draw_decoding,      &draw_video,
 };
 
 }  // namespace

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "fleetbrain/time.h"
+#include "sim/history/video_events.h"
 
 // The raw facts of a run; docs/history_format.md is the reference. Every time is on the run's
 // timeline, which all writers share and whose origin is arbitrary. Events may be recorded in any
@@ -485,6 +486,7 @@ using Event =
                  ResolveEvent, LedgerResetEvent, ActivityEvent, RealTimeEvent, ChunkReplayEvent,
                  WorkerFailureEvent, TrackingEvent, ReplicaOutdatedEvent, ResumeEvent,
                  EventPageEvent, PurgeEvent, IdReuseEvent, AlarmEvent, FinalPickEvent,
-                 BrainStartEvent, BrainTerminationEvent, BrainExitEvent, ChunkTimingEvent>;
+                 BrainStartEvent, BrainTerminationEvent, BrainExitEvent, ChunkTimingEvent,
+                 FrameEvent, PictureEvent>;
 
 }  // namespace fleetbrain::sim

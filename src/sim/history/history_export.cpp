@@ -49,7 +49,9 @@ constexpr auto kTypeNames = std::to_array<std::string_view>({"power_on",
                                                              "brain_start",
                                                              "brain_termination",
                                                              "brain_exit",
-                                                             "chunk_timing"});
+                                                             "chunk_timing",
+                                                             "frame",
+                                                             "picture"});
 static_assert(kTypeNames.size() == std::variant_size_v<Event>);
 
 // Writes kFailedGrasp as "failed_grasp".

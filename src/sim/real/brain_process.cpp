@@ -8,6 +8,7 @@
 #include <sstream>
 
 #include "policy/simulated/batch_delay.h"
+#include "policy/simulated/simulated_video.h"
 #include "sim/real/brain_disk.h"
 #include "sim/real/wall_clock_offset.h"
 #include "sim/world/fault_plan.h"
@@ -53,10 +54,13 @@ BrainProcess::BrainProcess(const Scenario& scenario, const Deployment& deploymen
       data_directory_(deployment.disk_directory / fmt::format("brain-{}", brain)),
       stale_directory_(deployment.disk_directory / fmt::format("brain-{}-stale", brain)),
       log_path_(deployment.log_directory / fmt::format("brain-{}.log", brain)),
-      failure_log_path_(deployment.log_directory / fmt::format("brain-{}.failures", brain)) {}
+      failure_log_path_(deployment.log_directory / fmt::format("brain-{}.failures", brain)),
+      picture_log_path_(deployment.log_directory / fmt::format("brain-{}.pictures", brain)) {}
 
 Result<> BrainProcess::create_files() const {
   RETURN_IF_ERROR(replace_file(failure_log_path_, ""));
+  std::error_code error;
+  fs::remove(picture_log_path_, error);
   // brain_slow replaces the link with a file of the brain's own.
   if (symlink(deployment_.config.path.filename().c_str(), config_path_.c_str()) != 0) {
     return make_system_error("cannot create " + config_path_.string());
@@ -110,6 +114,10 @@ Result<> BrainProcess::start_process() {
   }
   options.environment.push_back(
       fmt::format("{}={}", kFailureLogVariable, failure_log_path_.string()));
+  if (scenario_.control.codec == Codec::kVideo) {
+    options.environment.push_back(
+        fmt::format("{}={}", kPictureLogVariable, picture_log_path_.string()));
+  }
   Result<ChildProcess> process = ChildProcess::start_process(options);
   RETURN_IF_ERROR(process);
   process_ = *std::move(process);
@@ -244,6 +252,13 @@ std::vector<Event> BrainProcess::read_events(Duration now) const {
     events.emplace_back(WorkerFailureEvent{Duration{start_time_ns} - timeline_origin, brain_,
                                            Duration{duration_ns},
                                            find_robot_indices(scenario_, robots)});
+  }
+  std::ifstream pictures(picture_log_path_);
+  PictureEvent picture{.brain = brain_};
+  for (std::int64_t time_ns = 0; pictures >> time_ns >> picture.process >> picture.robot >>
+                                 picture.sequence >> picture.reference_sequence;) {
+    picture.time = Duration{time_ns} - timeline_origin;
+    events.emplace_back(picture);
   }
   return events;
 }

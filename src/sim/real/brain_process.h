@@ -63,6 +63,7 @@ class BrainProcess {
   std::filesystem::path stale_directory_;
   std::filesystem::path log_path_;
   std::filesystem::path failure_log_path_;
+  std::filesystem::path picture_log_path_;
 
   std::optional<ChildProcess> process_;
   Duration process_start_time_{};  // On the local boot clock.

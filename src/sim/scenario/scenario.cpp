@@ -35,9 +35,6 @@ std::uint32_t get_range_index(std::uint32_t index, std::uint32_t count, std::uin
 }
 
 Result<> check_product_features(const Scenario& scenario) {
-  if (scenario.control.codec == Codec::kVideo) {
-    return Error{"control.codec = \"video\" cannot run: this version sends only JPEG frames"};
-  }
   if (scenario.cellular) {
     return Error{"[cellular] cannot run: in this version a robot has only one network path"};
   }

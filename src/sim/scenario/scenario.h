@@ -131,6 +131,7 @@ struct VirtualSettings {
   std::uint32_t decoder_count = 0;
   Duration decoding_time = 1ms;  // The mean of one request.
   std::uint32_t decoded_requests_per_worker = 1024;
+  std::uint32_t pictures_per_brain = 1'000'000;  // With 0, the brains do not announce video.
   double clock_drift_ppm = 0;  // Each monotonic clock's rate is off by at most this much.
   // Per message between brains, until the measured time ends.
   double peer_loss = 0;

@@ -151,6 +151,7 @@ void visit_keys(Keys& keys, VirtualSettings& settings) {
   keys.visit_number("decoders", settings.decoder_count, 0, 64);
   keys.visit_number("decoding_time_ms", settings.decoding_time, 0.001, 10'000);
   keys.visit_number("decoded_requests_per_worker", settings.decoded_requests_per_worker, 1, 1e6);
+  keys.visit_number("pictures_per_brain", settings.pictures_per_brain, 0, 1e6);
   keys.visit_number("peer_loss", settings.peer_loss, 0, 1);
   keys.visit_number("peer_duplicate", settings.peer_duplicate, 0, 1);
   keys.visit_number("peer_straggler_fraction", settings.peer_straggler_fraction, 0, 1);

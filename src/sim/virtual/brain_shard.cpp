@@ -6,6 +6,7 @@
 
 #include "policy/simulated/batch_delay.h"
 #include "policy/simulated/input_effect.h"
+#include "policy/simulated/simulated_video.h"
 #include "sim/virtual/ledger_process.h"
 #include "sim/world/layout.h"
 #include "sim/world/random_streams.h"
@@ -19,6 +20,14 @@ constexpr std::size_t kSocketBufferBytes = 2 * 212'992;
 constexpr std::size_t kPacketMetadataBytes = 768;
 // A decoding time is uniform within this fraction of its mean.
 constexpr double kDecodingTimeSpread = 0.4;
+
+// Without virtual.decoders, video is decoded as JPEG is: in no time.
+DecodingLimits get_decoding_limits(const Scenario& scenario) {
+  const VirtualSettings& settings = scenario.virtual_time;
+  const bool has_video = scenario.control.codec == Codec::kVideo;
+  return {std::max(settings.decoder_count, has_video ? 1U : 0U),
+          settings.decoded_requests_per_worker, has_video ? settings.pictures_per_brain : 0};
+}
 
 }  // namespace
 
@@ -63,10 +72,10 @@ void BrainShard::start_process(Duration now, std::uint32_t start_count, const Br
   start_count_ = start_count;
   core_.emplace(clock_.to_brain_time(now), config, brain_id, context_.cluster_secret,
                 derive_random_seed("brain"), static_cast<BrainEnvironment&>(*this));
-  if (const VirtualSettings& settings = context_.scenario.virtual_time;
-      settings.decoder_count > 0) {
-    core_->set_decoding_limits({settings.decoder_count, settings.decoded_requests_per_worker});
-    decoding_jobs_.resize(settings.decoder_count);
+  if (const DecodingLimits limits = get_decoding_limits(context_.scenario);
+      limits.decoder_count > 0) {
+    core_->set_decoding_limits(limits);
+    decoding_jobs_.resize(limits.decoder_count);
   }
   for (std::size_t worker = 0; worker < worker_results_.size(); ++worker) {
     core_->handle_worker_ready(clock_.to_brain_time(now), worker);
@@ -150,7 +159,9 @@ void BrainShard::start_batch(std::size_t worker_index, std::vector<PolicyInput> 
 
 void BrainShard::start_decoding(std::size_t decoder_index, DecodingJob&& job) {
   decoding_jobs_[decoder_index] = std::move(job);
-  const double factor = random_.draw_uniform(1 - kDecodingTimeSpread, 1 + kDecodingTimeSpread);
+  const double factor = context_.scenario.virtual_time.decoder_count > 0
+                            ? random_.draw_uniform(1 - kDecodingTimeSpread, 1 + kDecodingTimeSpread)
+                            : 0;
   queue_.push_event(now_ + scale_duration(context_.scenario.virtual_time.decoding_time, factor),
                     {BrainEvent::Kind::kDecodingCompletion, start_count_, decoder_index});
 }
@@ -159,6 +170,13 @@ void BrainShard::start_decoding(std::size_t decoder_index, DecodingJob&& job) {
 void BrainShard::finish_decoding(std::size_t decoder_index) {
   std::vector<Tensor> tensors = std::move(decoding_jobs_[decoder_index].tensors);
   const bool is_corrupt = find_input_effect(tensors) == InputEffect::kRefuse;
+  if (const auto frame = std::move(decoding_jobs_[decoder_index].frame); frame && !is_corrupt) {
+    const auto picture = *decode_simulated_frame(tensors, frame->sequence, frame->reference.get());
+    picture_events_.push_back({now_, picture->robot, context_.network.get_brain(machine_),
+                               std::uint64_t{machine_} << 32 | start_count_, frame->sequence.value,
+                               picture->reference_sequence.value});
+    frame->picture = picture;
+  }
   core_->handle_decoding_completion(
       clock_.to_brain_time(now_), decoder_index,
       is_corrupt ? Result<SharedTensors>(Error{"simulated corrupt image"})

@@ -30,6 +30,7 @@ class BrainShard final : private BrainEnvironment {
   void start_draining(Duration now);
   [[nodiscard]] BrainStatus get_status(Duration now) const;
 
+  std::vector<PictureEvent> take_picture_events() { return std::exchange(picture_events_, {}); }
   [[nodiscard]] const std::vector<WorkerFailureEvent>& get_worker_failures() const {
     return worker_failures_;
   }
@@ -78,6 +79,7 @@ class BrainShard final : private BrainEnvironment {
   std::vector<Result<std::vector<PolicyChunk>>> worker_results_;
   std::vector<SimulatedBatch> worker_batches_;
   std::vector<DecodingJob> decoding_jobs_;  // By decoder.
+  std::vector<PictureEvent> picture_events_;
   std::vector<Duration> effect_delays_;  // Of those batches. No batch time factor applies to them.
   // Per worker, of the one completion event that counts; Duration::max() while it is idle.
   std::vector<Duration> completion_times_;

@@ -103,6 +103,7 @@ class Simulation {
     while (!warehouse_.is_finished()) {
       run_until(get_time() + window_);
     }
+    record_picture_events();
     for (const BrainShard& shard : brains_.get_shards()) {
       for (const WorkerFailureEvent& failure : shard.get_worker_failures()) {
         history_.record_event(failure);
@@ -212,10 +213,21 @@ class Simulation {
       if (has_limited_wan_) {
         share_wan_queues(start_time);
       }
+      if (start_time / 1s != get_time() / 1s) {
+        record_picture_events();
+      }
       brains_.poll_processes();
       for (const std::uint32_t fault_index : operator_.advance_procedures()) {
         end_fault(fault_index);
         min_drain_end_time_ = get_time() + kHttpTimeout;
+      }
+    }
+  }
+
+  void record_picture_events() {
+    for (BrainShard& shard : brains_.get_shards()) {
+      for (const PictureEvent& picture : shard.take_picture_events()) {
+        history_.record_event(picture);
       }
     }
   }

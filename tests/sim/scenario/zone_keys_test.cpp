@@ -72,14 +72,10 @@ TEST(ZoneKeysTest, ErrorNamesTheCause) {
 }
 
 TEST(ZoneKeysTest, FeaturesThatTheProductLacksCannotRun) {
-  for (const auto& [keys, message] : {std::pair("control = {codec = 'video'}", "only JPEG"),
-                                      std::pair("cellular = {}", "only one network path")}) {
-    const Scenario scenario =
-        *parse_scenario(std::string("sites = [{name = 'a', robots = 1}]\n") + keys, "s");
-    const Result<> result = check_product_features(scenario);
-    ASSERT_FALSE(result);
-    EXPECT_THAT(result.error().message, HasSubstr(message));
-  }
+  const Result<> result = check_product_features(
+      *parse_scenario("sites = [{name = 'a', robots = 1}]\ncellular = {}", "s"));
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, HasSubstr("only one network path"));
 }
 
 }  // namespace
