@@ -37,23 +37,29 @@ sites = [{name = "a", robots = 8}]
       } else if (const auto* picture = std::get_if<PictureEvent>(&event)) {
         pictures.push_back(*picture);
       } else if (const auto* reply = std::get_if<ReplyEvent>(&event); reply && reply->is_chunk) {
-        chunk_times.try_emplace({reply->robot, reply->epoch}, reply->time);
+        chunk_times.try_emplace({reply->robot, reply->sequence}, reply->time);
       }
     }));
   }
 
-  // The key frames that follow the first chunk of their lease.
-  [[nodiscard]] std::ptrdiff_t count_late_key_frames() const {
-    return std::ranges::count_if(frames, [&](const FrameEvent& frame) {
-      const auto chunk_time =
-          chunk_times.find({frame.robot, requests.at({frame.robot, frame.sequence}).epoch});
-      return frame.reference_sequence == 0 && chunk_time != chunk_times.end() &&
-             frame.time > chunk_time->second;
-    });
+  // The key frames that follow the chunk of an earlier frame of their lease.
+  [[nodiscard]] int count_late_key_frames() const {
+    std::map<std::pair<std::uint32_t, std::uint64_t>, Duration> confirmation_times;  // By epoch.
+    int count = 0;
+    for (const FrameEvent& frame : frames) {
+      const std::uint64_t epoch = requests.at({frame.robot, frame.sequence}).epoch;
+      Duration& time = confirmation_times.try_emplace({frame.robot, epoch}, 1h).first->second;
+      count += frame.reference_sequence == 0 && frame.time > time ? 1 : 0;
+      if (const auto chunk = chunk_times.find({frame.robot, frame.sequence});
+          chunk != chunk_times.end()) {
+        time = std::min(time, chunk->second);
+      }
+    }
+    return count;
   }
 
   std::map<std::pair<std::uint32_t, std::uint64_t>, RequestEvent> requests;  // By sequence.
-  std::map<std::pair<std::uint32_t, std::uint64_t>, Duration> chunk_times;   // By epoch.
+  std::map<std::pair<std::uint32_t, std::uint64_t>, Duration> chunk_times;   // By sequence.
   std::vector<FrameEvent> frames;
   std::vector<PictureEvent> pictures;
 };
@@ -63,9 +69,10 @@ TEST_F(VideoRunTest, LossOutageAndFailoverNeedNoKeyFrameAfterTheFirstChunk) {
 wifi = {loss = 0.15}
 faults = [{kind = "ap_outage", at_s = 2, duration_s = 2, site = "a", access_point = 0},
           {kind = "brain_kill", at_s = 7, target = "brain:1"}])");
-  EXPECT_EQ(frames.size(), requests.size());
+  // An owner gets JPEG until one of its replies has arrived.
+  EXPECT_GE(frames.size() + 16, requests.size());
   EXPECT_GT(frames.size(), pictures.size() + 10);
-  EXPECT_GT(chunk_times.size(), 8);
+  EXPECT_GT(std::ranges::count(frames, 0, &FrameEvent::reference_sequence), 8);
   EXPECT_EQ(count_late_key_frames(), 0);
 }
 
