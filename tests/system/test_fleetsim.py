@@ -75,6 +75,19 @@ def test_export_agrees_with_the_report_and_its_reference(run_directory):
         assert f"`{name}`" in reference
 
 
+def test_real_brains_decode_simulated_video_through_a_restart(tmp_path: Path) -> None:
+    (tmp_path / "input.toml").write_text(
+        'control = {codec = "video", observation_bytes = 8000}' + SCENARIO
+        .replace("brain_pause", "brain_kill")
+        .replace('north"\nduration_s', 'north"\nrestart_after_s'))
+    process = run_fleetsim("run", tmp_path / "input.toml", "--output", tmp_path)
+    assert process.returncode == 0, process.stdout + process.stderr
+    _, *events = map(json.loads, run_fleetsim("export", tmp_path).stdout.splitlines())
+    is_key_frame = Counter(event["reference_sequence"] == 0 for event in events
+                           if event["type"] == "picture")
+    assert 12 < is_key_frame[True] < is_key_frame[False]
+
+
 def test_every_report_key_is_documented(run_directory):
     reference = (SOURCE_DIRECTORY / "docs/scenarios.md").read_text()
     for key in read_report(run_directory):

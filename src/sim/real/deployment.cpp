@@ -183,6 +183,10 @@ Result<> load_existing_cluster(const Scenario& scenario, const fs::path& path,
   if (!scenario.zones.empty()) {
     return Error{"[[zones]] cannot be applied to brains that the run did not start"};
   }
+  if (scenario.control.codec == Codec::kVideo) {
+    return Error{
+        "control.codec = \"video\" needs brains that the run starts, to log their pictures"};
+  }
   Result<ConfigFile> config = load_config_file(fs::absolute(path));
   RETURN_IF_ERROR(config);
   for (const SiteSettings& site : scenario.sites) {
