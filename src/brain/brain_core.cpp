@@ -1,9 +1,9 @@
 #include "brain/brain_core.h"
 
 #include "brain/scheduler/chunk_scheduler.h"
-#include "brain/transport/bulk_receiver.h"
 #include "brain/transport/ledger_link.h"
 #include "brain/transport/packet_limit.h"
+#include "brain/transport/packet_shard.h"
 #include "ledger/placement/site_subset.h"
 
 namespace fleetbrain {
@@ -12,6 +12,8 @@ namespace {
 // An event this long after the core's own deadline means that the process was not running.
 constexpr Duration kPauseThreshold = 20ms;
 constexpr Duration kSweepInterval = 10s;
+// In messages. Handling this many takes longer than a cache miss does.
+constexpr std::size_t kPrefetchDistance = 2;
 
 }  // namespace
 
@@ -20,24 +22,18 @@ class BrainCore::Implementation {
   Implementation(BrainTime now, const ClusterConfig& config, BrainId brain_id,
                  const ClusterSecrets& cluster_secrets, const SecretKey& random_seed,
                  BrainEnvironment& environment)
-      : channels(cluster_secrets, random_seed, environment),
+      : channels(environment),
         isolation(environment, SecureRandom(random_seed).draw_integer()),
         scheduler(now, config, brain_id, cluster_secrets, channels, robots, isolation, environment),
         ledger_link(brain_id, channels, isolation, environment),
-        horizon(config.control.horizon),
         next_report_time(now),
         next_sweep_time(now),
         last_event_time(now) {
-    update_sites(config);
+    update_links(config);
   }
 
-  // A grant does not expire, so the robots of a removed site would otherwise stay served.
-  void update_sites(const ClusterConfig& config) {
-    std::set<SiteId> site_ids;
-    for (const SiteConfig& site : config.sites) {
-      site_ids.insert(site.id);
-    }
-    channels.set_site_ids(std::move(site_ids));
+  void update_links(const ClusterConfig& config) {
+    channels.update_config(config);
     ledger_link.update_config(config);
   }
 
@@ -57,37 +53,68 @@ class BrainCore::Implementation {
     last_event_time = now;
   }
 
-  // The backlog of a pause: every request in it is past its start time.
-  [[nodiscard]] bool is_stale(BrainTime now, BrainTime arrival_time) const {
-    return now - arrival_time > horizon / 2;
-  }
-
   void update_packet_limit(BrainTime now) {
     packet_limit.update_rates(now, scheduler.get_counters().held_chunk_count);
     scheduler.set_driver_limits(packet_limit.get_limits());
+    channels.set_skipping_copies(packet_limit.is_at_limit());
   }
 
-  void dispatch_message(BrainTime now, BrainTime arrival_time, const Endpoint& source,
-                        const RobotChannel& sender, proto::UplinkMessage& uplink) {
-    RobotEntry& robot = robots.ensure_robot(sender.get_key());
-    if (uplink.has_chunk_request()) {
+  // A shard may have opened the message before a revocation, or before a pause.
+  void handle_message(BrainTime now, ReceivedMessage& received) {
+    const ShardSettings& settings = *channels.get_settings();
+    received.is_sender_shed = false;
+    if (settings.is_obsolete(received.identity)) {
+      ++rejected_packet_count;
+    } else if (now - received.arrival_time <= settings.max_packet_age) {
+      RobotEntry& robot = robots.ensure_robot(received.get_key());
+      robot.last_message_time = now;
+      dispatch_message(now, received, robot);
+      received.is_sender_shed = robot.service.state == ServiceState::kShed;
+    }
+  }
+
+  void dispatch_message(BrainTime now, ReceivedMessage& received, RobotEntry& robot) {
+    const BrainTime arrival_time = received.arrival_time;
+    const Endpoint& source = received.source;
+    proto::UplinkMessage& uplink = received.message;
+    if (received.is_dropped) {
+      scheduler.get_intake().refuse_dropped_request(now, arrival_time, source, robot,
+                                                    uplink.chunk_request());
+    } else if (uplink.has_chunk_request()) {
+      if (!received.is_bulk) {
+        packet_limit.count_small_request();
+      }
       scheduler.get_intake().handle_request(now, arrival_time, source, robot,
                                             *uplink.mutable_chunk_request());
     } else if (uplink.has_probe()) {
       scheduler.get_reply_sender().reply_to_probe(now, arrival_time, source, robot, uplink.probe());
     } else if (uplink.has_boot_request() || uplink.has_sync_request()) {
-      ledger_link.forward_call(now, sender.identity, source, uplink);
+      ledger_link.forward_call(now, received.identity, source, uplink);
     }
   }
 
-  ChannelTable channels;
+  void handle_inline_inbox(BrainTime now, BrainCore& core, PacketShard& shard) {
+    if (inline_inbox.is_empty()) {
+      return;
+    }
+    core.handle_inbox(now, inline_inbox);
+    for (const ReceivedMessage& message : inline_inbox.get_messages()) {
+      if (message.is_bulk) {
+        shard.record_verdict(message);
+      }
+    }
+    inline_inbox.clear();
+  }
+
+  ShardLink channels;
   RobotTable robots;
   PacketLimit packet_limit;
   FaultIsolation isolation;
   ChunkScheduler scheduler;
   LedgerLink ledger_link;
-  proto::UplinkMessage message;
-  Duration horizon;
+  Inbox inline_inbox;  // Of handle_datagram and handle_shard_timeout.
+  std::uint64_t rejected_packet_count = 0;
+  VersionMismatches version_mismatches;
   BrainTime next_report_time;
   BrainTime next_sweep_time;
   BrainTime last_event_time;
@@ -101,58 +128,45 @@ BrainCore::BrainCore(BrainTime now, const std::shared_ptr<const ClusterConfig>& 
 
 BrainCore::~BrainCore() = default;
 
-void BrainCore::handle_datagram(BrainTime now, BrainTime arrival_time, const Endpoint& source,
-                                std::string_view packet) {
+void BrainCore::handle_inbox(BrainTime now, Inbox& inbox) {
   Implementation& core = *implementation_;
   core.detect_pause(now);
-  if (core.is_stale(now, arrival_time) ||
-      (core.packet_limit.is_at_limit() && core.channels.is_probable_copy(now, packet))) {
-    return;
+  core.rejected_packet_count += inbox.rejected_packet_count;
+  if (VersionMismatches mismatches = inbox.version_mismatches; mismatches.packet_count > 0) {
+    mismatches.packet_count += core.version_mismatches.packet_count;
+    core.version_mismatches = mismatches;
   }
-  proto::UplinkMessage& message = core.message;
-  const RobotChannel* sender = core.channels.receive_packet(now, source, packet, message,
-                                                            /*filter=*/nullptr, now - arrival_time);
-  if (sender == nullptr) {
-    return;
-  }
-  if (message.has_chunk_request()) {
-    core.packet_limit.count_small_request();
-  }
-  core.dispatch_message(now, arrival_time, source, *sender, message);
-}
-
-void BrainCore::handle_bulk_output(BrainTime now, std::size_t receiver_index,
-                                   BulkReceiver& receiver) {
-  Implementation& core = *implementation_;
-  core.detect_pause(now);
-  if (receiver.take_load_update()) {
-    core.packet_limit.set_bulk_load(receiver_index, receiver.get_load());
+  for (const auto& [shard_index, load] : inbox.loads) {
+    core.packet_limit.set_bulk_load(shard_index, load);
     core.update_packet_limit(now);
-    receiver.copy_revocations(core.channels);
   }
-  for (BulkMessage& bulk : receiver.get_messages()) {
-    RobotChannel* sender = core.channels.accept_sender(now, bulk.identity);
-    if (sender != nullptr && !core.is_stale(now, bulk.arrival_time)) {
-      RobotEntry& robot = core.robots.ensure_robot(sender->get_key());
-      sender->channel.record_peer_version(bulk.source, bulk.version);
-      if (bulk.is_dropped) {
-        core.scheduler.get_intake().refuse_dropped_request(now, bulk.arrival_time, bulk.source,
-                                                           robot, bulk.message.chunk_request());
-      } else {
-        core.dispatch_message(now, bulk.arrival_time, bulk.source, *sender, bulk.message);
-      }
-      receiver.set_shed(robot.service.key, robot.service.state == ServiceState::kShed);
+  const std::span<ReceivedMessage> messages = inbox.get_messages();
+  for (std::size_t index = 0; index < messages.size(); ++index) {
+    if (index + kPrefetchDistance < messages.size()) {
+      prefetch_robot(messages[index + kPrefetchDistance].get_key());
     }
+    core.handle_message(now, messages[index]);
   }
-  receiver.get_messages().clear();
 }
 
-void BrainCore::prefetch_sender(std::string_view packet) const {
-  const RobotIdentity identity = parse_packet_identity(packet).value_or(RobotIdentity{});
-  const RobotKey key = make_robot_key(identity.site_id, identity.robot_id);
-  implementation_->channels.prefetch_channel(key);
-  implementation_->robots.prefetch_robot(key);
+const std::shared_ptr<const ShardSettings>& BrainCore::get_shard_settings() const {
+  return implementation_->channels.get_settings();
 }
+
+PacketOutcome BrainCore::handle_datagram(BrainTime now, const ReceivedDatagram& datagram,
+                                         PacketShard& shard) {
+  const PacketOutcome outcome =
+      shard.receive_packet(now, datagram, *get_shard_settings(), implementation_->inline_inbox);
+  implementation_->handle_inline_inbox(now, *this, shard);
+  return outcome;
+}
+
+void BrainCore::handle_shard_timeout(BrainTime now, BrainTime read_time, PacketShard& shard) {
+  shard.handle_timeout(read_time, implementation_->inline_inbox);
+  implementation_->handle_inline_inbox(now, *this, shard);
+}
+
+void BrainCore::prefetch_robot(RobotKey key) const { implementation_->robots.prefetch_robot(key); }
 
 void BrainCore::handle_worker_ready(BrainTime now, std::size_t worker_index,
                                     Duration warm_up_time) {
@@ -210,8 +224,7 @@ void BrainCore::handle_timeout(BrainTime now) {
   }
   if (now >= core.next_sweep_time) {
     core.next_sweep_time = now + kSweepInterval;
-    core.channels.erase_idle_channels(
-        now, [&](RobotKey key) { return core.robots.try_erase_robot(key); });
+    core.robots.erase_idle_robots(now);
     core.isolation.erase_old_records(now);
   }
 }
@@ -221,9 +234,8 @@ BrainTime BrainCore::get_next_deadline() const { return implementation_->get_nex
 void BrainCore::update_config(BrainTime now, const std::shared_ptr<const ClusterConfig>& config) {
   Implementation& core = *implementation_;
   core.detect_pause(now);
-  core.horizon = config->control.horizon;
   core.scheduler.update_config(*config);
-  core.update_sites(*config);
+  core.update_links(*config);
 }
 
 void BrainCore::set_draining(BrainTime now, bool is_draining) {
@@ -253,7 +265,8 @@ const BrainCounters& BrainCore::get_counters() const {
 BrainStatus BrainCore::get_status(BrainTime now) const {
   BrainStatus status = implementation_->scheduler.get_status(now);
   status.bulk_load = implementation_->packet_limit.get_total_load();
-  status.counters.rejected_packet_count += status.bulk_load.rejected_packet_count;
+  status.counters.rejected_packet_count = implementation_->rejected_packet_count;
+  status.version_mismatches = implementation_->version_mismatches;
   return status;
 }
 

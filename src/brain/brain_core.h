@@ -6,15 +6,19 @@
 
 #include "brain/brain_environment.h"
 #include "brain/brain_status.h"
+#include "brain/transport/bulk_admission.h"
 #include "config/cluster_config.h"
 #include "protocol/cluster_secrets.h"
 
 namespace fleetbrain {
 
-class BulkReceiver;
+class Inbox;
+class PacketShard;
+struct ShardSettings;
 
-// The chunk service of one brain. Performs no I/O and reads no clock; not thread-safe. After any
-// group of handle_* calls, call handle_timeout once get_next_deadline() has been reached.
+// The chunk service of one brain, behind its PacketShards. Performs no I/O and reads no clock; not
+// thread-safe. After any group of handle_* calls, call handle_timeout once get_next_deadline() has
+// been reached.
 class BrainCore {
  public:
   BrainCore(BrainTime now, const std::shared_ptr<const ClusterConfig>& config, BrainId brain_id,
@@ -22,16 +26,17 @@ class BrainCore {
             BrainEnvironment& environment);
   ~BrainCore();
 
-  // `arrival_time` is the kernel's receive time, which is long before `now` after a pause. Batches
-  // start in handle_timeout, so drain the socket first.
-  void handle_datagram(BrainTime now, BrainTime arrival_time, const Endpoint& source,
-                       std::string_view packet);
-  // Takes the messages and the load of one of the receivers to which the driver passes bulk
-  // packets, and updates its revoked keys.
-  void handle_bulk_output(BrainTime now, std::size_t receiver_index, BulkReceiver& receiver);
-  // Starts to load the state of the packet's sender into the CPU's cache, and changes nothing. Call
-  // it for a group of packets before handling them, so that their cache misses overlap.
-  void prefetch_sender(std::string_view packet) const;
+  // Takes what PacketShards have put into `inbox`, and sets each ReceivedMessage::is_sender_shed.
+  // Batches start in handle_timeout, so drain the socket first.
+  void handle_inbox(BrainTime now, Inbox& inbox);
+  // The argument of PacketShard::receive_packet. Any handle_* call can replace the pointer.
+  [[nodiscard]] const std::shared_ptr<const ShardSettings>& get_shard_settings() const;
+  // For a driver with one thread: these call the shard, and then handle_inbox.
+  PacketOutcome handle_datagram(BrainTime now, const ReceivedDatagram& datagram,
+                                PacketShard& shard);
+  void handle_shard_timeout(BrainTime now, BrainTime read_time, PacketShard& shard);
+  // Starts to load the robot's state into the CPU's cache, and changes nothing.
+  void prefetch_robot(RobotKey key) const;
   // The worker's Policy::warm_up has succeeded, in `warm_up_time`. Workers start as not ready.
   void handle_worker_ready(BrainTime now, std::size_t worker_index, Duration warm_up_time = {});
   // A worker without a batch has failed its Policy::warm_up or Policy::check_health.

@@ -53,6 +53,13 @@ struct DecodingJob {
   std::shared_ptr<FrameDecoding> frame;  // nullptr for a request without video.
 };
 
+struct OutgoingMessage {
+  RobotKey robot_key = 0;
+  Endpoint destination;
+  std::string_view bytes;  // An encoded DownlinkMessage, valid only during the call.
+  Duration lifetime{};     // See Channel::send_message.
+};
+
 struct QuarantineEvent {
   SiteId site_id;
   RobotId robot_id;
@@ -61,8 +68,11 @@ struct QuarantineEvent {
 };
 
 // The effects of a BrainCore. No method may call back into the core before it returns.
-class BrainEnvironment : public DatagramSink {
+class BrainEnvironment {
  public:
+  virtual ~BrainEnvironment() = default;
+  // Passes the message to the robot's PacketShard, now or soon.
+  virtual void send_message(BrainTime now, const OutgoingMessage& message) = 0;
   // Runs the policy on an idle worker. Answer with BrainCore::handle_batch_completion.
   virtual void start_batch(std::size_t worker_index, std::vector<PolicyInput> inputs) = 0;
   // The next four are called only if DecodingLimits::decoder_count is above 0.

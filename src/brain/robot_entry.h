@@ -126,6 +126,7 @@ enum class InputCheck : std::uint8_t { kUnchecked, kPending, kPassed, kRefused }
 
 // What the scheduler keeps about a robot. All of it can be rebuilt from the next request.
 struct RobotEntry {
+  BrainTime last_message_time;
   PlanSequence last_sequence;
   std::uint64_t scene_version = 0;
   Epoch verified_epoch;          // The newest grant whose MAC was checked.

@@ -18,15 +18,17 @@ RobotEntry* RobotTable::find_robot(RobotKey key) {
   return entry != robots_.end() ? entry->second.get() : nullptr;
 }
 
-bool RobotTable::try_erase_robot(RobotKey key) {
-  if (RobotEntry* robot = find_robot(key)) {
-    if (robot->service.state != ServiceState::kAbsent) {
+void RobotTable::erase_idle_robots(BrainTime now) {
+  constexpr Duration kEntryLifetime = 60s;
+  erase_if(robots_, [&](const auto& entry) {
+    RobotEntry& robot = *entry.second;
+    if (now - robot.last_message_time <= kEntryLifetime ||
+        robot.service.state != ServiceState::kAbsent) {
       return false;
     }
-    robot->pictures.release_all_pictures(picture_memory_);
-  }
-  robots_.erase(key);
-  return true;
+    robot.pictures.release_all_pictures(picture_memory_);
+    return true;
+  });
 }
 
 void RobotTable::reclaim_picture_memory() {

@@ -7,15 +7,15 @@
 
 namespace fleetbrain {
 
-// The scheduling state of the robots that have a RobotChannel.
+// The scheduling state of the robots that have sent a message recently.
 class RobotTable {
  public:
-  // Creates the entry if there is none. It stays at its address until try_erase_robot.
+  // Creates the entry if there is none. It stays at its address until erase_idle_robots.
   RobotEntry& ensure_robot(RobotKey key);
   // Returns nullptr if there is no entry.
   RobotEntry* find_robot(RobotKey key);
-  // Returns false, and keeps the entry, if the robot is served or shed.
-  bool try_erase_robot(RobotKey key);
+  // Erases the robots that have sent nothing for a long time, unless they are served or shed.
+  void erase_idle_robots(BrainTime now);
   void prefetch_robot(RobotKey key) const;
 
   PictureMemory& get_picture_memory() { return picture_memory_; }

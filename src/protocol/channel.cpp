@@ -35,9 +35,9 @@ class Channel::Implementation final : private FrameSink {
         sender_(options, random.draw_integer(), *this),
         reassembler_(options, *this) {}
 
-  bool send_message(Duration now, const Endpoint& destination,
-                    const google::protobuf::MessageLite& message, Duration lifetime) {
-    const std::size_t message_bytes = message.ByteSizeLong();
+  // `encode` writes the `message_bytes` of the message to the address that it is given.
+  bool send_message(Duration now, const Endpoint& destination, std::size_t message_bytes,
+                    const auto& encode, Duration lifetime) {
     if (message_bytes > kMaxMessageBytes) {
       return false;
     }
@@ -46,20 +46,20 @@ class Channel::Implementation final : private FrameSink {
                                              ? kMaxPacketBytes
                                              : kMinMtuPacketBytes;
     if (message_bytes >= max_packet_bytes - kPacketOverheadBytes) {
-      sender_.send_message(now, destination, message.SerializeAsString(), now + lifetime,
-                           max_packet_bytes);
+      std::string bytes(message_bytes, '\0');
+      encode(bytes.data());
+      sender_.send_message(now, destination, std::move(bytes), now + lifetime, max_packet_bytes);
       return true;
     }
-    std::array<std::uint8_t, kMaxFrameBytes> frame;
-    frame[0] = static_cast<std::uint8_t>(FrameType::kWhole);
-    message.SerializeWithCachedSizesToArray(&frame[1]);
-    send_frame(destination, {reinterpret_cast<const char*>(frame.data()), message_bytes + 1});
+    std::array<char, kMaxFrameBytes> frame;
+    frame[0] = static_cast<char>(FrameType::kWhole);
+    encode(&frame[1]);
+    send_frame(destination, {frame.data(), message_bytes + 1});
     return true;
   }
 
   ReceiveStatus receive_packet(Duration now, const Endpoint& source, std::string_view packet,
-                               google::protobuf::MessageLite& message, FragmentFilter* filter,
-                               Duration packet_age) {
+                               google::protobuf::MessageLite& message, FragmentFilter* filter) {
     PacketBuffer buffer;
     std::optional<std::string_view> frame = cipher_.open_packet(packet, buffer);
     std::uint8_t type = 0;
@@ -73,7 +73,7 @@ class Channel::Implementation final : private FrameSink {
         return to_receive_status(
             message.ParseFromArray(frame->data(), static_cast<int>(frame->size())));
       case FrameType::kFragment:
-        return receive_fragment(now, source, *frame, message, filter, packet_age);
+        return receive_fragment(now, source, *frame, message, filter);
       case FrameType::kResend:
         return sender_.handle_resend_request(now, *frame) ? ReceiveStatus::kPartial
                                                           : ReceiveStatus::kRejected;
@@ -81,7 +81,7 @@ class Channel::Implementation final : private FrameSink {
     return ReceiveStatus::kRejected;
   }
 
-  PeerVersionCache& get_versions() { return versions_; }
+  [[nodiscard]] bool was_message_fragmented() const { return !is_message_whole_; }
   FragmentSender& get_sender() { return sender_; }
   [[nodiscard]] Duration get_reassembly_time() const {
     return is_message_whole_ ? 0ns : reassembler_.get_reassembly_time();
@@ -107,8 +107,7 @@ class Channel::Implementation final : private FrameSink {
   [[nodiscard]] bool is_blocked() const override { return sink_.is_blocked(); }
 
   ReceiveStatus receive_fragment(Duration now, const Endpoint& source, std::string_view body,
-                                 google::protobuf::MessageLite& message, FragmentFilter* filter,
-                                 Duration packet_age) {
+                                 google::protobuf::MessageLite& message, FragmentFilter* filter) {
     const std::optional<Fragment> fragment = decode_fragment(body);
     if (!fragment) {
       return ReceiveStatus::kRejected;
@@ -116,8 +115,7 @@ class Channel::Implementation final : private FrameSink {
     if (filter != nullptr && !filter->admit_fragment(now, *fragment)) {
       return ReceiveStatus::kPartial;
     }
-    std::optional<FragmentBuffer> buffer =
-        reassembler_.add_fragment(now, source, *fragment, packet_age);
+    std::optional<FragmentBuffer> buffer = reassembler_.add_fragment(now, source, *fragment);
     is_message_whole_ = is_message_whole_ && !buffer;
     return buffer ? to_receive_status(buffer->parse_message(message)) : ReceiveStatus::kPartial;
   }
@@ -141,14 +139,23 @@ Channel::~Channel() = default;
 
 bool Channel::send_message(Duration now, const Endpoint& destination,
                            const google::protobuf::MessageLite& message, Duration lifetime) {
-  return implementation_->send_message(now, destination, message, lifetime);
+  const auto encode = [&](char* output) {
+    message.SerializeWithCachedSizesToArray(reinterpret_cast<std::uint8_t*>(output));
+  };
+  return implementation_->send_message(now, destination, message.ByteSizeLong(), encode, lifetime);
+}
+
+bool Channel::send_encoded_message(Duration now, const Endpoint& destination,
+                                   std::string_view bytes, Duration lifetime) {
+  const auto encode = [&](char* output) { bytes.copy(output, bytes.size()); };
+  return implementation_->send_message(now, destination, bytes.size(), encode, lifetime);
 }
 
 Channel::ReceiveStatus Channel::receive_packet(Duration now, const Endpoint& source,
                                                std::string_view packet,
                                                google::protobuf::MessageLite& message,
-                                               FragmentFilter* filter, Duration packet_age) {
-  return implementation_->receive_packet(now, source, packet, message, filter, packet_age);
+                                               FragmentFilter* filter) {
+  return implementation_->receive_packet(now, source, packet, message, filter);
 }
 
 void Channel::set_parity_group_size(std::uint8_t size) {
@@ -165,9 +172,7 @@ std::uint64_t Channel::get_truncation_count() const {
 
 Duration Channel::get_reassembly_time() const { return implementation_->get_reassembly_time(); }
 
-void Channel::record_peer_version(const Endpoint& peer, PacketVersion version) {
-  implementation_->get_versions().record_version(peer, version);
-}
+bool Channel::was_message_fragmented() const { return implementation_->was_message_fragmented(); }
 
 void Channel::prefetch_state() const { prefetch_object(*implementation_); }
 

@@ -44,6 +44,9 @@ class Channel {
   // `lifetime`. Returns false, and sends nothing, if the message exceeds kMaxMessageBytes.
   bool send_message(Duration now, const Endpoint& destination,
                     const google::protobuf::MessageLite& message, Duration lifetime = 250ms);
+  // The same for the result of MessageLite::SerializeToString.
+  bool send_encoded_message(Duration now, const Endpoint& destination, std::string_view bytes,
+                            Duration lifetime);
 
   // Replaces ChannelOptions::parity_group_size for later messages.
   void set_parity_group_size(std::uint8_t size);
@@ -54,16 +57,13 @@ class Channel {
   [[nodiscard]] std::uint64_t get_truncation_count() const;
 
   // A replayed packet can deliver its message again: the receiver deduplicates by sequence.
-  // `packet_age` is its time in the socket's buffer, which the reassembly time excludes.
   ReceiveStatus receive_packet(Duration now, const Endpoint& source, std::string_view packet,
                                google::protobuf::MessageLite& message,
-                               FragmentFilter* filter = nullptr, Duration packet_age = {});
+                               FragmentFilter* filter = nullptr);
 
   // From the first packet of the most recently completed message to its last.
   [[nodiscard]] Duration get_reassembly_time() const;
-
-  // For a packet of `peer` that another Channel has opened.
-  void record_peer_version(const Endpoint& peer, PacketVersion version);
+  [[nodiscard]] bool was_message_fragmented() const;
 
   // Starts to load the keys and the transfer state into the CPU's cache.
   void prefetch_state() const;

@@ -36,8 +36,7 @@ Reassembler::Reassembly::Reassembly(Duration now, const Fragment& fragment)
 }
 
 std::optional<FragmentBuffer> Reassembler::add_fragment(Duration now, const Endpoint& source,
-                                                        const Fragment& fragment,
-                                                        Duration packet_age) {
+                                                        const Fragment& fragment) {
   Reassembly* reassembly = find_reassembly(now, fragment);
   if (reassembly == nullptr || reassembly->buffer.has_fragment(fragment.index)) {
     return std::nullopt;
@@ -50,7 +49,7 @@ std::optional<FragmentBuffer> Reassembler::add_fragment(Duration now, const Endp
     reassembly->max_arrival_gap =
         std::max(reassembly->max_arrival_gap, now - reassembly->last_arrival);
   }
-  reassembly->first_arrival = std::min(reassembly->first_arrival, now - packet_age);
+  reassembly->first_arrival = std::min(reassembly->first_arrival, now);
   reassembly->last_arrival = now;
   reassembly->max_index = std::max(reassembly->max_index, fragment.index);
   schedule_deadline(now, *reassembly);
@@ -66,7 +65,7 @@ std::optional<FragmentBuffer> Reassembler::add_fragment(Duration now, const Endp
     }
     return std::nullopt;
   }
-  reassembly_time_ = now - packet_age - reassembly->first_arrival;
+  reassembly_time_ = now - reassembly->first_arrival;
   return finish_reassembly(*reassembly);
 }
 

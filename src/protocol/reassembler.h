@@ -25,7 +25,7 @@ class Reassembler {
 
   // Returns the message that `fragment` completes.
   std::optional<FragmentBuffer> add_fragment(Duration now, const Endpoint& source,
-                                             const Fragment& fragment, Duration packet_age = {});
+                                             const Fragment& fragment);
   void handle_timeout(Duration now);
   [[nodiscard]] Duration get_next_deadline() const;
   [[nodiscard]] std::size_t get_buffer_bytes() const;

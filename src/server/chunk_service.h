@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <functional>
@@ -11,12 +12,9 @@
 
 #include "brain/brain_core.h"
 #include "brain/transport/packet_capacity_meter.h"
-#include "brain/transport/read_pacer.h"
 #include "config/key_revocations.h"
-#include "server/bulk_service.h"
 #include "server/decoding_pool.h"
-#include "support/net/datagram_socket.h"
-#include "support/net/timer_descriptor.h"
+#include "server/shard_service.h"
 
 namespace fleetbrain {
 
@@ -35,13 +33,11 @@ struct ChunkServiceOptions {
   DecodingLimits decoding_limits;
 };
 
-// Drives a BrainCore with a chunk thread, which waits for packets and deadlines, and one thread per
-// worker. One mutex guards the core. A worker takes it to send its own results and to fetch its
-// next batch, which saves two thread switches per batch. All methods are thread-safe.
-//
-// A ReadPacer decides when requests and ledger responses are read. Probes arrive on a socket of
-// their own, which wakes the chunk thread at once unless the packet rate is high. A BulkService
-// opens and reassembles large requests without the mutex, and a DecodingPool decodes their images.
+// Drives a BrainCore. One mutex guards it, which each thread takes for its own events: those of the
+// ShardService for the messages that they have opened, a worker's for its results, a decoder's for
+// its images, and the chunk thread for deadlines. Packets and images are handled without the mutex.
+// While the ShardService defers its reads, the next worker to finish does them. All methods are
+// thread-safe.
 class ChunkService final : private BrainEnvironment {
  public:
   explicit ChunkService(ChunkServiceOptions options);
@@ -57,19 +53,22 @@ class ChunkService final : private BrainEnvironment {
  private:
   struct Worker {
     std::unique_ptr<Policy> policy;
+    std::mutex mutex;  // Guards `batch`, and follows the core's.
     std::condition_variable wakeup;
     std::optional<std::vector<PolicyInput>> batch;
-    bool is_busy = false;
+    bool is_busy = false;  // Requires the core's mutex.
     std::thread thread;
-  };
-  struct DrainResult {
-    std::size_t packet_count = 0;
-    bool is_empty = false;
+
+    std::optional<std::vector<PolicyInput>> take_batch() {
+      const std::lock_guard lock(mutex);
+      return std::exchange(batch, std::nullopt);
+    }
   };
   using LedgerResponses = std::vector<std::pair<std::uint64_t, proto::LedgerResponse>>;
 
-  void send_datagram(const Endpoint& destination, std::string_view packet) override;
-  [[nodiscard]] bool is_blocked() const override { return options_.socket->is_blocked(); }
+  void send_message(BrainTime /*now*/, const OutgoingMessage& message) override {
+    shards_.queue_message(message);
+  }
   void start_batch(std::size_t worker_index, std::vector<PolicyInput> inputs) override;
   [[nodiscard]] Result<std::size_t> count_decoded_bytes(
       std::span<const Tensor> tensors) const override {
@@ -91,54 +90,49 @@ class ChunkService final : private BrainEnvironment {
   void run_worker(std::size_t worker_index);
   // Returns when the policy fails or the service stops.
   Result<> compute_batches(std::size_t worker_index, Duration warm_up_time);
-  // Returns when the worker has a batch or the service stops. Fails if the idle policy does.
-  Result<> wait_for_batch(std::size_t worker_index, std::unique_lock<std::mutex>& lock);
-  void wake_chunk_thread();
-  void handle_bulk_output(const BulkOutput& output);
+  // Returns std::nullopt when the service stops. Fails if the idle policy does.
+  Result<std::optional<std::vector<PolicyInput>>> wait_for_batch(std::size_t worker_index);
+  // Returns the time for which it has held the mutex.
+  Duration handle_inbox(Inbox& inbox);
   void handle_decoding_completion(std::size_t decoder_index, Result<SharedTensors> tensors,
                                   Duration wakeup_delay);
   void set_dscp(int dscp);
-  // Releases `lock`, and then wakes the decoders that have new jobs.
-  void unlock_core(std::unique_lock<std::mutex>& lock);
-  // Releases `lock` while it logs, because logging can block.
-  void log_pending_events(std::unique_lock<std::mutex>& lock);
+  // Releases `lock` and calls `action`. Then does what the core has left for after that: it wakes
+  // the decoders that have new jobs, sends the messages, and writes the log.
+  void unlock_core(std::unique_lock<std::mutex>& lock, const std::function<void()>& action = {});
 
   // These require `mutex_`.
-  void receive_input(bool includes_deferrable);
-  // Discards the packets older than `age_limit`, and does not count them.
-  DrainResult receive_datagrams(DatagramSocket& socket, std::size_t packet_limit,
-                                Duration age_limit);
+  void handle_deferred_input(Inbox& inbox);
   void deliver_ledger_responses();
-  // Runs due timeouts, sends the queued packets and ledger requests, and sets the timer. The
+  void publish_shard_settings();
+  // Runs due timeouts, submits the ledger requests, and sets the timer. The
   // calling thread has held the mutex since `start_time`.
   void finish_events(BrainTime start_time);
   void set_deferring(bool is_deferring);
 
   ChunkServiceOptions options_;
-  std::unique_ptr<DatagramSocket> deferrable_socket_;  // nullptr if the kernel cannot steer.
+  ShardService shards_;
   std::mutex mutex_;
-  bool is_stopping_ = false;
+  std::atomic<bool> is_stopping_ = false;
   std::deque<Worker> workers_;
-  ReadPacer pacer_;
   PacketCapacityMeter capacity_meter_;
-  bool is_deferring_urgent_ = false;
-  TimerDescriptor timer_;
+  EventWaiter waiter_;   // Of the chunk thread.
+  BrainTime read_time_;  // Of the deferred input.
+  std::shared_ptr<const ShardSettings> shard_settings_;
   LedgerRequests requests_;  // Submitted together, so that the ledger thread wakes once.
   BrainTime next_submission_time_;
-  std::vector<QuarantineEvent> quarantines_;                        // Not logged yet.
+  std::vector<QuarantineEvent> quarantines_;                        // Until unlock_core.
   std::vector<std::pair<RobotKey, std::string>> image_refusals_;    // The same.
-  std::vector<std::pair<std::size_t, DecodingJob>> decoding_jobs_;  // Until unlock_core.
+  std::vector<std::pair<std::size_t, DecodingJob>> decoding_jobs_;  // The same.
   BrainCore core_;
 
   std::mutex response_mutex_;
   LedgerResponses responses_;
-  bool is_deferring_ = false;  // Written with both mutexes held.
+  // Responses wait for the next event. Written with both mutexes held.
+  bool is_deferring_ = false;
 
-  FileDescriptor wakeup_descriptor_;
-  FileDescriptor epoll_descriptor_;
   DecodingPool decoding_pool_;
   std::thread chunk_thread_;
-  std::unique_ptr<BulkService> bulk_service_;  // nullptr if the kernel cannot steer.
 };
 
 }  // namespace fleetbrain

@@ -1,22 +1,17 @@
 #pragma once
 
-#include <memory>
-#include <vector>
-
+#include "brain/request_context.h"
 #include "support/net/datagram_socket.h"
 
 namespace fleetbrain {
 
-// More sockets on a brain's robot port. The original socket keeps the urgent packets: probes and
-// resend requests.
-struct SteeredSockets {
-  // Small requests and ledger calls. Never use it concurrently with the original socket.
-  std::unique_ptr<DatagramSocket> deferrable_socket;
-  // Each gets all bulk packets of its robots, and any packet that the kernel has coalesced.
-  std::vector<std::unique_ptr<DatagramSocket>> bulk_sockets;
-};
+// In [0, shard_count).
+std::size_t get_shard_index(RobotKey key, std::size_t shard_count);
 
-// Requires bulk_socket_count > 0. After an error, `socket` still receives all packets.
-Result<SteeredSockets> steer_packets(DatagramSocket& socket, std::uint32_t bulk_socket_count);
+// Makes the kernel divide the packets among `socket` and its siblings. `socket` keeps the urgent
+// ones: probes and resend requests. Any other goes to the sibling with the index
+// get_shard_index(key, shard_count) % sibling_count, in the order of opening. Both counts are above
+// 0. After an error, the previous rule still applies.
+Result<> steer_packets(DatagramSocket& socket, std::size_t shard_count, std::size_t sibling_count);
 
 }  // namespace fleetbrain

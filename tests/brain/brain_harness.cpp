@@ -26,7 +26,9 @@ Trajectory make_short_trajectory(const PolicyInput& input, Duration duration) {
 }  // namespace
 
 BrainHarness::BrainHarness(std::uint32_t worker_count)
-    : config_(std::make_shared<ClusterConfig>()), workers_(worker_count) {
+    : config_(std::make_shared<ClusterConfig>()),
+      shard_(kClusterSecret, SecretKey{4}, *this),
+      workers_(worker_count) {
   config_->brains = {{.id = kBrainId, .worker_count = worker_count}};
   config_->sites = {{.id = SiteId{0}}, {.id = SiteId{1}}};
   config_->policy.joints = {{"joint", JointType::kRevolute, -1, 1, 1, 1}};
@@ -117,7 +119,7 @@ std::string BrainHarness::seal_message(Robot& robot, const proto::UplinkMessage&
 }
 
 void BrainHarness::deliver_packet(const std::string& packet, Duration age) {
-  core->handle_datagram(now, now - age, {}, packet);
+  core->handle_datagram(now, {now - age, {}, packet}, shard_);
 }
 
 void BrainHarness::send_message(Robot& robot, const proto::UplinkMessage& message) {
@@ -137,7 +139,7 @@ proto::ProbeReply BrainHarness::send_probe(Robot& robot, const proto::Probe& pro
 void BrainHarness::run_for(Duration duration) {
   const BrainTime end_time = now + duration;
   while (true) {
-    BrainTime next_time = core->get_next_deadline();
+    BrainTime next_time = std::min(core->get_next_deadline(), shard_.get_next_deadline());
     for (const Worker& worker : workers_) {
       next_time = std::min({next_time, worker.batch_end_time, worker.restart_time});
     }
@@ -160,6 +162,7 @@ void BrainHarness::run_for(Duration duration) {
     for (std::size_t index = 0; index < workers_.size(); ++index) {
       advance_worker(index);
     }
+    core->handle_shard_timeout(now, now, shard_);
     core->handle_timeout(now);
   }
 }

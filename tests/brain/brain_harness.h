@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "brain/brain_core.h"
+#include "brain/transport/packet_shard.h"
 #include "policy/simulated/input_effect.h"
 #include "proto/robot_packet.pb.h"
 #include "protocol/channel.h"
@@ -15,7 +16,7 @@ namespace fleetbrain {
 
 // One BrainCore in virtual time, with a policy of exact cost and minimal robots on a link without
 // delay. The robots are at rest, and obey schedules, invitations and retry times.
-class BrainHarness : public BrainEnvironment {
+class BrainHarness : public BrainEnvironment, public DatagramSink {
  public:
   struct Robot {
     RobotIdentity identity;
@@ -67,6 +68,9 @@ class BrainHarness : public BrainEnvironment {
   void reset_counts();
 
   void send_datagram(const Endpoint& destination, std::string_view packet) override;
+  void send_message(BrainTime send_time, const OutgoingMessage& message) override {
+    shard_.send_message(send_time, message);
+  }
   void start_batch(std::size_t worker_index, std::vector<PolicyInput> inputs) override;
   void submit_ledger_request(std::uint64_t request_id, proto::LedgerRequest request) override;
 
@@ -112,6 +116,7 @@ class BrainHarness : public BrainEnvironment {
   std::shared_ptr<ClusterConfig> config_;
   SecureRandom random_{SecretKey{2}};
   PacketSink uplink_;
+  PacketShard shard_;
   std::vector<Worker> workers_;
 };
 

@@ -12,7 +12,16 @@ namespace {
 
 class PacketSteeringTest : public testing::Test {
  protected:
-  // Returns 0 for the urgent socket, 1 for the deferrable one, and 2 to 5 for the bulk sockets.
+  static constexpr std::size_t kShardCount = 4;
+
+  PacketSteeringTest() {
+    while (siblings.size() < kShardCount) {
+      siblings.push_back(*socket->open_sibling());
+    }
+    EXPECT_TRUE(steer_packets(*socket, kShardCount, kShardCount));
+  }
+
+  // Returns 0 for the urgent socket, and 1 to kShardCount for its siblings.
   std::size_t find_receiving_socket(std::uint32_t robot_id, PacketVersion version,
                                     std::size_t packet_bytes) {
     const PacketCipher cipher(ChannelRole::kRobot, {SiteId{1}, RobotId{robot_id}}, SecretKey{1});
@@ -21,9 +30,9 @@ class PacketSteeringTest : public testing::Test {
     sender->send_datagram(socket->get_endpoint(),
                           cipher.seal_frame(frame, random, buffer, version));
     sender->flush_batch();
-    std::vector<DatagramSocket*> receivers = {socket.get(), sockets.deferrable_socket.get()};
-    for (const auto& bulk_socket : sockets.bulk_sockets) {
-      receivers.push_back(bulk_socket.get());
+    std::vector<DatagramSocket*> receivers = {socket.get()};
+    for (const auto& sibling : siblings) {
+      receivers.push_back(sibling.get());
     }
     for (const BrainTime deadline = read_brain_clock() + 30s; read_brain_clock() < deadline;) {
       for (std::size_t index = 0; index < receivers.size(); ++index) {
@@ -40,10 +49,11 @@ class PacketSteeringTest : public testing::Test {
   Endpoint loopback = make_ipv4_endpoint(INADDR_LOOPBACK, 0);
   std::unique_ptr<DatagramSocket> sender = *DatagramSocket::open_socket(loopback);
   std::unique_ptr<DatagramSocket> socket = *DatagramSocket::open_socket(loopback);
-  SteeredSockets sockets = *steer_packets(*socket, /*bulk_socket_count=*/4);
+  std::vector<std::unique_ptr<DatagramSocket>> siblings;
 };
 
-TEST_F(PacketSteeringTest, SeparatesProbesFromSmallRequests) {
+TEST_F(PacketSteeringTest, SeparatesProbesFromRequests) {
+  ASSERT_TRUE(steer_packets(*socket, kShardCount, /*sibling_count=*/1));
   EXPECT_EQ(find_receiving_socket(0, PacketVersion::kBase, kPacketOverheadBytes + 12), 0);
   EXPECT_EQ(find_receiving_socket(0, PacketVersion::kBase, 600), 1);
   EXPECT_EQ(find_receiving_socket(0, PacketVersion::kBase, kMaxNonBulkPacketBytes), 1);
@@ -66,7 +76,7 @@ TEST_F(PacketSteeringTest, KernelDropsABacklogOfProbes) {
   EXPECT_LT(received_count, 1000);
 }
 
-TEST_F(PacketSteeringTest, SpreadsRobotsEvenlyAndKeepsEachOnOneBulkSocket) {
+TEST_F(PacketSteeringTest, SpreadsRobotsEvenlyAndKeepsEachOnTheSocketOfItsShard) {
   for (const std::uint32_t stride : {1, 4, 256}) {
     std::map<std::size_t, int> robot_counts;
     for (std::uint32_t robot_id = 0; robot_id < 80 * stride; robot_id += stride) {
@@ -74,11 +84,22 @@ TEST_F(PacketSteeringTest, SpreadsRobotsEvenlyAndKeepsEachOnOneBulkSocket) {
       EXPECT_EQ(find_receiving_socket(robot_id, get_max_packet_version(), 1000), index);
       EXPECT_EQ(find_receiving_socket(robot_id, PacketVersion::kBase, kMaxNonBulkPacketBytes + 1),
                 index);
+      EXPECT_EQ(find_receiving_socket(robot_id, PacketVersion::kBase, 600), index);
+      EXPECT_EQ(1 + get_shard_index(make_robot_key(SiteId{1}, RobotId{robot_id}), kShardCount),
+                index);
       ++robot_counts[index];
     }
-    for (std::size_t index = 2; index < 6; ++index) {
+    for (std::size_t index = 1; index <= kShardCount; ++index) {
       EXPECT_NEAR(robot_counts[index], 20, 3) << "stride=" << stride;
     }
+  }
+}
+
+TEST_F(PacketSteeringTest, MergesShardsIntoFewerSockets) {
+  ASSERT_TRUE(steer_packets(*socket, kShardCount, /*sibling_count=*/2));
+  for (std::uint32_t robot_id = 70'000; robot_id < 70'020; ++robot_id) {
+    EXPECT_EQ(find_receiving_socket(robot_id, PacketVersion::kBase, 600),
+              1 + get_shard_index(make_robot_key(SiteId{1}, RobotId{robot_id}), kShardCount) % 2);
   }
 }
 

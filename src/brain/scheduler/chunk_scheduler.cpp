@@ -11,7 +11,7 @@ constexpr Duration kMaxLargePlanInterval = 250ms;
 }  // namespace
 
 ChunkScheduler::ChunkScheduler(BrainTime now, const ClusterConfig& config, BrainId brain_id,
-                               const ClusterSecrets& cluster_secrets, ChannelTable& channels,
+                               const ClusterSecrets& cluster_secrets, ShardLink& channels,
                                RobotTable& robots, FaultIsolation& isolation,
                                BrainEnvironment& environment)
     : state_{.brain_id = brain_id,
@@ -134,8 +134,6 @@ BrainStatus ChunkScheduler::get_status(BrainTime now) const {
       status.active_robot_count > state_.workers.get_worker_count() *
                                       state_.workers.get_cost_model().get_largest_measured_size();
   status.load = status.capacity_hz > 0 ? status.demand_hz / status.capacity_hz : 0;
-  status.counters.rejected_packet_count = state_.channels.get_rejected_packet_count();
-  status.version_mismatches = state_.channels.get_version_mismatches();
   return status;
 }
 

@@ -10,7 +10,7 @@ namespace fleetbrain {
 class ChunkScheduler {
  public:
   ChunkScheduler(BrainTime now, const ClusterConfig& config, BrainId brain_id,
-                 const ClusterSecrets& cluster_secrets, ChannelTable& channels, RobotTable& robots,
+                 const ClusterSecrets& cluster_secrets, ShardLink& channels, RobotTable& robots,
                  FaultIsolation& isolation, BrainEnvironment& environment);
 
   void update_config(const ClusterConfig& config);

@@ -7,14 +7,14 @@
 #include "brain/scheduler/output_monitor.h"
 #include "brain/scheduler/request_planner.h"
 #include "brain/scheduler/timing_meter.h"
-#include "brain/transport/channel_table.h"
+#include "brain/transport/shard_link.h"
 
 namespace fleetbrain {
 
 // The state that the parts of a ChunkScheduler share.
 struct SchedulerState {
   BrainId brain_id;
-  ChannelTable& channels;
+  ShardLink& channels;
   RobotTable& robots;
   FaultIsolation& isolation;
   PolicyConfig policy;

@@ -27,7 +27,6 @@ void BulkAdmission::record_packet(BrainTime now, std::size_t byte_count, PacketO
     window_.opened_byte_count += static_cast<double>(byte_count);
   } else if (outcome == PacketOutcome::kRejected) {
     ++window_.rejected_packet_count;
-    ++load_.rejected_packet_count;
   }
 }
 
@@ -77,8 +76,7 @@ void BulkAdmission::finish_window(BrainTime now) {
                                                 BulkLoad::kMaxBusyFraction / 2;
   window_end_time_ = now + kBulkWindow;
   if (window_.packet_count == 0 && load_.packets_per_s < 1) {
-    load_ = {.dropped_message_count = load_.dropped_message_count,
-             .rejected_packet_count = load_.rejected_packet_count};
+    load_ = {.dropped_message_count = load_.dropped_message_count};
     is_near_limit_ = false;
     window_end_time_ = BrainTime::max();
   }

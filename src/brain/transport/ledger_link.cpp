@@ -228,7 +228,7 @@ void LedgerLink::handle_response(BrainTime now, std::uint64_t request_id,
   const RobotKey key = make_robot_key(pending.site_id, pending.robot_id.value_or(RobotId{}));
   if (pending.allows_deferred_reply &&
       !is_urgent_reply(message.sync_reply(), pending.has_attempt)) {
-    channels_.defer_message(now, key, pending.source, std::move(message));
+    channels_.defer_message(now, key, pending.source, message);
   } else {
     channels_.send_message(now, key, pending.source, message, kRequestTimeout / 4);
   }

@@ -7,7 +7,7 @@
 #include "brain/robot_table.h"
 #include "brain/scheduler/fault_isolation.h"
 #include "brain/transport/call_window.h"
-#include "brain/transport/channel_table.h"
+#include "brain/transport/shard_link.h"
 #include "config/cluster_config.h"
 #include "ledger/placement/site_selector.h"
 
@@ -16,7 +16,7 @@ namespace fleetbrain {
 // A brain's traffic with the site ledgers: its robots' calls, and its own load reports.
 class LedgerLink {
  public:
-  LedgerLink(BrainId brain_id, ChannelTable& channels, FaultIsolation& isolation,
+  LedgerLink(BrainId brain_id, ShardLink& channels, FaultIsolation& isolation,
              BrainEnvironment& environment)
       : brain_id_(brain_id),
         channels_(channels),
@@ -83,7 +83,7 @@ class LedgerLink {
   std::string pool_;
   std::string model_version_;
   double nominal_rate_hz_ = 0;
-  ChannelTable& channels_;
+  ShardLink& channels_;
   FaultIsolation& isolation_;
   BrainEnvironment& environment_;
   SiteSelector site_selector_;

@@ -17,7 +17,8 @@ void PacketCapacityMeter::record_busy_interval(BrainTime start_time, BrainTime e
   const double window_probe_count =
       is_rate_high_ ? static_cast<double>(probe_count - window_start_probe_count_) : 0;
   probe_rate_hz_ += kWindowWeight * (window_probe_count / to_seconds(window) - probe_rate_hz_);
-  const double sample = is_rate_high_ ? to_seconds(busy_time_) / (count + window_probe_count) : 0;
+  const double busy_s = std::max(to_seconds(busy_time_), shard_utilization_ * to_seconds(window));
+  const double sample = is_rate_high_ ? busy_s / (count + window_probe_count) : 0;
   seconds_per_request_ += kWindowWeight * (sample - seconds_per_request_);
   capacity_hz_ = seconds_per_request_ > 0
                      ? std::max(kMaxBusyFraction / seconds_per_request_, kMinRateHz)

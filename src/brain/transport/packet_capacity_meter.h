@@ -7,8 +7,9 @@
 
 namespace fleetbrain {
 
-// Estimates how many requests or probes a second a brain can read and answer. One thread at a time
-// does that work, so behind a fast policy it is the limit. Performs no I/O and reads no clock.
+// Estimates how many requests or probes a second a brain can read and answer. Behind a fast policy
+// the limit is the core, which one thread at a time runs, or the shards. Performs no I/O and reads
+// no clock.
 class PacketCapacityMeter {
  public:
   static constexpr Duration kWindow = 250ms;
@@ -21,7 +22,9 @@ class PacketCapacityMeter {
   // A longer interval is a pause of the process.
   static constexpr Duration kMaxBusyInterval = 20ms;
 
-  // Call it for each interval in which a thread handled packets. The counts are cumulative.
+  // The busy fraction of the busiest shard's thread.
+  void set_shard_utilization(double utilization) { shard_utilization_ = utilization; }
+  // Call it for each interval in which a thread ran the core. The counts are cumulative.
   void record_busy_interval(BrainTime start_time, BrainTime end_time, std::uint64_t request_count,
                             std::uint64_t probe_count);
   // Infinite if unknown. Never below kMinRateHz, so a flood cannot stop an ordinary brain.
@@ -34,6 +37,7 @@ class PacketCapacityMeter {
  private:
   BrainTime window_start_time_;
   Duration busy_time_{};
+  double shard_utilization_ = 0;
   std::uint64_t window_start_request_count_ = 0;
   std::uint64_t window_start_probe_count_ = 0;
   bool is_rate_high_ = false;

@@ -35,17 +35,16 @@ double subtract_rate(double limit_hz, double rate_hz) {
 
 }  // namespace
 
-void PacketLimit::set_bulk_load(std::size_t receiver_index, const BulkLoad& load) {
-  loads_.resize(std::max(loads_.size(), receiver_index + 1));
-  loads_[receiver_index] = load;
+void PacketLimit::set_bulk_load(std::size_t shard_index, const BulkLoad& load) {
+  loads_.resize(std::max(loads_.size(), shard_index + 1));
+  loads_[shard_index] = load;
   total_load_ = {};
-  for (const BulkLoad& receiver_load : loads_) {
-    total_load_.busy_fraction = std::max(total_load_.busy_fraction, receiver_load.busy_fraction);
-    total_load_.bytes_per_s += receiver_load.bytes_per_s;
-    total_load_.packets_per_s += receiver_load.packets_per_s;
-    total_load_.messages_per_s += receiver_load.messages_per_s;
-    total_load_.dropped_message_count += receiver_load.dropped_message_count;
-    total_load_.rejected_packet_count += receiver_load.rejected_packet_count;
+  for (const BulkLoad& shard_load : loads_) {
+    total_load_.busy_fraction = std::max(total_load_.busy_fraction, shard_load.busy_fraction);
+    total_load_.bytes_per_s += shard_load.bytes_per_s;
+    total_load_.packets_per_s += shard_load.packets_per_s;
+    total_load_.messages_per_s += shard_load.messages_per_s;
+    total_load_.dropped_message_count += shard_load.dropped_message_count;
   }
 }
 

@@ -7,19 +7,19 @@
 
 namespace fleetbrain {
 
-// Converts the loads of a brain's BulkReceivers into a limit on its request rate, for the current
-// mix of request sizes, and combines it with the driver's limit for small packets. The result is
-// what held and shed robots leave for the requests that need the policy.
+// Converts the bulk loads of a brain's PacketShards into a limit on its request rate, for the
+// current mix of request sizes, and combines it with the driver's limit for small packets. The
+// result is what held and shed robots leave for the requests that need the policy.
 class PacketLimit {
  public:
   void set_driver_limits(const DriverLimits& limits) { driver_limits_ = limits; }
-  // For each chunk request that has not passed through a BulkReceiver.
+  // For each chunk request that is not bulk.
   void count_small_request() { ++small_request_count_; }
   // `held_chunk_count` is the total since the start of the process.
   void update_rates(BrainTime now, std::uint64_t held_chunk_count);
   // Call it periodically. Adapts the shed robots' retry time to the driver's limit.
   void update_shed_count(BrainTime now, std::size_t shed_robot_count);
-  void set_bulk_load(std::size_t receiver_index, const BulkLoad& load);
+  void set_bulk_load(std::size_t shard_index, const BulkLoad& load);
 
   [[nodiscard]] bool is_at_limit() const { return window_start_time_ < limit_end_time_; }
   [[nodiscard]] DriverLimits get_limits() const;

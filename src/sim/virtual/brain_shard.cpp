@@ -43,13 +43,13 @@ void BrainShard::run_window() {
   if (context_.exceeds_cache && core_) {
     prefetch_packets(window_end);
   }
-  while (std::min({queue_.get_next_time(), deadline_, bulk_deadline_}) < window_end) {
-    if (queue_.get_next_time() <= std::min(deadline_, bulk_deadline_)) {
+  while (std::min({queue_.get_next_time(), deadline_, packet_deadline_}) < window_end) {
+    if (queue_.get_next_time() <= std::min(deadline_, packet_deadline_)) {
       now_ = queue_.get_next_time();
       receive_event(queue_.pop_event());
-    } else if (bulk_deadline_ <= deadline_) {
-      now_ = std::exchange(bulk_deadline_, Duration::max());
-      bulk_thread_->handle_timeout(clock_.to_brain_time(now_));
+    } else if (packet_deadline_ <= deadline_) {
+      now_ = std::exchange(packet_deadline_, Duration::max());
+      packet_thread_->handle_timeout(clock_.to_brain_time(now_));
     } else {
       now_ = std::exchange(deadline_, Duration::max());
       core_->handle_timeout(clock_.to_brain_time(now_));
@@ -72,6 +72,9 @@ void BrainShard::start_process(Duration now, std::uint32_t start_count, const Br
   start_count_ = start_count;
   core_.emplace(clock_.to_brain_time(now), config, brain_id, context_.cluster_secret,
                 derive_random_seed("brain"), static_cast<BrainEnvironment&>(*this));
+  packet_thread_.emplace(*core_, context_.cluster_secret, derive_random_seed("shard"),
+                         static_cast<DatagramSink&>(*this),
+                         context_.scenario.virtual_time.receive_time_per_mib);
   if (const DecodingLimits limits = get_decoding_limits(context_.scenario);
       limits.decoder_count > 0) {
     core_->set_decoding_limits(limits);
@@ -84,7 +87,7 @@ void BrainShard::start_process(Duration now, std::uint32_t start_count, const Br
 }
 
 void BrainShard::stop_process() {
-  bulk_thread_.reset();
+  packet_thread_.reset();
   core_.reset();
   std::ranges::fill(completion_times_, Duration::max());
   is_paused_ = false;
@@ -206,11 +209,14 @@ void BrainShard::set_failure_end(std::size_t worker_index, Duration batch_end_ti
 }
 
 // Two passes, because the second reads the packets.
-void BrainShard::prefetch_packets(Duration window_end) const {
+void BrainShard::prefetch_packets(Duration window_end) {
   queue_.visit_events_before(window_end,
                              [](const BrainEvent& event) { prefetch_elements(event.packet); });
-  queue_.visit_events_before(
-      window_end, [&](const BrainEvent& event) { core_->prefetch_sender(event.packet); });
+  queue_.visit_events_before(window_end, [&](const BrainEvent& event) {
+    const RobotKey key = read_robot_key(event.packet);
+    packet_thread_->get_shard().prefetch_channel(key);
+    core_->prefetch_robot(key);
+  });
 }
 
 void BrainShard::schedule_completion(std::size_t worker_index, Duration delay) {
@@ -252,7 +258,10 @@ void BrainShard::handle_event(Duration arrival_time, const BrainEvent& event) {
   const BrainTime now = clock_.to_brain_time(now_);
   switch (event.kind) {
     case BrainEvent::Kind::kDatagram:
-      handle_datagram(now, clock_.to_brain_time(arrival_time), event);
+      packet_thread_->receive_packet(
+          now, {clock_.to_brain_time(arrival_time),
+                make_virtual_endpoint(static_cast<std::uint32_t>(event.subject), kRobotPort),
+                event.packet});
       break;
     case BrainEvent::Kind::kBatchCompletion:
       finish_batch(event.subject);
@@ -269,20 +278,6 @@ void BrainShard::handle_event(Duration arrival_time, const BrainEvent& event) {
   }
 }
 
-void BrainShard::handle_datagram(BrainTime now, BrainTime arrival_time, const BrainEvent& event) {
-  const Endpoint source =
-      make_virtual_endpoint(static_cast<std::uint32_t>(event.subject), kRobotPort);
-  if (!is_bulk_packet(event.packet)) {
-    return core_->handle_datagram(now, arrival_time, source, event.packet);
-  }
-  if (!bulk_thread_) {
-    bulk_thread_ = std::make_unique<BulkThread>(
-        *core_, context_.cluster_secret, derive_random_seed("bulk"),
-        static_cast<BrainEnvironment&>(*this), context_.scenario.virtual_time.receive_time_per_mib);
-  }
-  bulk_thread_->receive_packet(now, arrival_time, source, event.packet);
-}
-
 SecretKey BrainShard::derive_random_seed(std::string_view purpose) const {
   return derive_key(context_.cluster_secret, purpose, fmt::format("{} {}", machine_, start_count_));
 }
@@ -294,7 +289,7 @@ void BrainShard::update_deadline() {
                                     : Duration::max();
   };
   deadline_ = compute_deadline(core_, deadline_);
-  bulk_deadline_ = compute_deadline(bulk_thread_, bulk_deadline_);
+  packet_deadline_ = compute_deadline(packet_thread_, packet_deadline_);
 }
 
 }  // namespace fleetbrain::sim

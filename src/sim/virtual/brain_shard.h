@@ -7,14 +7,14 @@
 #include "brain/brain_core.h"
 #include "policy/simulated/simulated_batch.h"
 #include "sim/history/events.h"
-#include "sim/virtual/bulk_thread.h"
+#include "sim/virtual/packet_thread.h"
 #include "sim/virtual/virtual_context.h"
 
 namespace fleetbrain::sim {
 
 // The chunk service of one machine: a BrainCore, its socket, decoders and accelerators. All
 // methods but run_window are called between windows.
-class BrainShard final : private BrainEnvironment {
+class BrainShard final : private BrainEnvironment, private DatagramSink {
  public:
   BrainShard(VirtualContext& context, std::uint32_t machine);
 
@@ -42,6 +42,9 @@ class BrainShard final : private BrainEnvironment {
   };
 
   void send_datagram(const Endpoint& destination, std::string_view packet) override;
+  void send_message(BrainTime now, const OutgoingMessage& message) override {
+    packet_thread_->get_shard().send_message(now, message);
+  }
   void start_batch(std::size_t worker_index, std::vector<PolicyInput> inputs) override;
   // The unit is one request.
   [[nodiscard]] Result<std::size_t> count_decoded_bytes(
@@ -55,11 +58,10 @@ class BrainShard final : private BrainEnvironment {
   void finish_batch(std::size_t worker_index);
   // Does nothing unless the worker's newest batch has failed.
   void set_failure_end(std::size_t worker_index, Duration batch_end_time);
-  void prefetch_packets(Duration window_end) const;
+  void prefetch_packets(Duration window_end);
   void schedule_completion(std::size_t worker_index, Duration delay);
   void receive_event(BrainEvent event);
   void handle_event(Duration arrival_time, const BrainEvent& event);
-  void handle_datagram(BrainTime now, BrainTime arrival_time, const BrainEvent& event);
   [[nodiscard]] SecretKey derive_random_seed(std::string_view purpose) const;
   void update_deadline();
 
@@ -67,7 +69,7 @@ class BrainShard final : private BrainEnvironment {
   std::uint32_t machine_;
   EventQueue<BrainEvent>& queue_;
   Duration deadline_ = Duration::max();
-  Duration bulk_deadline_ = Duration::max();
+  Duration packet_deadline_ = Duration::max();
   Duration now_{};
   std::uint64_t next_serial_ = 0;
   Random random_;
@@ -75,7 +77,7 @@ class BrainShard final : private BrainEnvironment {
   BrainClock clock_;
   std::uint32_t start_count_ = 0;
   std::optional<BrainCore> core_;
-  std::unique_ptr<BulkThread> bulk_thread_;  // From the first bulk packet of the process.
+  std::optional<PacketThread> packet_thread_;  // With core_.
   std::vector<Result<std::vector<PolicyChunk>>> worker_results_;
   std::vector<SimulatedBatch> worker_batches_;
   std::vector<DecodingJob> decoding_jobs_;  // By decoder.

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <string_view>
 
+#include "fleetbrain/time.h"
 #include "support/common/endpoint.h"
 
 namespace fleetbrain {
@@ -11,6 +12,12 @@ namespace fleetbrain {
 inline constexpr std::size_t kMaxPacketBytes = 1400;
 // The largest UDP payload that fits an MTU of 1,280 bytes with the IPv6 and UDP headers.
 inline constexpr std::size_t kMinMtuPacketBytes = 1280 - 40 - 8;
+
+struct ReceivedDatagram {
+  BrainTime arrival_time;
+  Endpoint source;
+  std::string_view packet;
+};
 
 // Where a protocol core writes its packets: a socket, or a simulated link. It never blocks, and may
 // drop the packet. `packet` is valid only during the call.

@@ -51,10 +51,10 @@ Result<std::unique_ptr<DatagramSocket>> DatagramSocket::open_socket(const Endpoi
 }
 
 // The first socket was bound without SO_REUSEPORT, so that a port in use is still an error.
-Result<std::unique_ptr<DatagramSocket>> DatagramSocket::open_sibling(bool shares_local_addresses) {
+Result<std::unique_ptr<DatagramSocket>> DatagramSocket::open_sibling() {
   set_option(descriptor_.get(), SO_REUSEPORT, 1);
   auto sibling = bind_socket(get_endpoint(), /*shares_port=*/true);
-  if (sibling && shares_local_addresses) {
+  if (sibling) {
     (*sibling)->local_addresses_ = local_addresses_;
   }
   return sibling;

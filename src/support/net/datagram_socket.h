@@ -17,12 +17,6 @@
 
 namespace fleetbrain {
 
-struct ReceivedDatagram {
-  BrainTime arrival_time;
-  Endpoint source;
-  std::string_view packet;
-};
-
 // A non-blocking UDP socket that receives and sends in batches. Not thread-safe.
 class DatagramSocket final : public DatagramSink {
  public:
@@ -31,15 +25,11 @@ class DatagramSocket final : public DatagramSink {
   static Result<std::unique_ptr<DatagramSocket>> open_socket(const Endpoint& endpoint);
   explicit DatagramSocket(FileDescriptor descriptor);
 
-  // Opens another socket on the same port. With `shares_local_addresses`, either socket can reply
-  // to the other's packets, and the two must not be used concurrently.
-  Result<std::unique_ptr<DatagramSocket>> open_sibling(bool shares_local_addresses);
+  // Opens another socket on the same port. Either can reply to the other's packets, and the two can
+  // be used concurrently.
+  Result<std::unique_ptr<DatagramSocket>> open_sibling();
   // The program chooses among this socket and its siblings; see SO_ATTACH_REUSEPORT_CBPF.
   Result<> attach_steering_program(std::vector<sock_filter> instructions);
-  // Lets this socket reply to a packet that `sibling` has received from `peer`.
-  void copy_local_address(const DatagramSocket& sibling, const Endpoint& peer) {
-    local_addresses_->copy_address(*sibling.local_addresses_, peer);
-  }
 
   // Reads up to kBatchSize buffers, each one packet or several that the kernel has coalesced
   // (UDP_GRO). The results are valid until the next call. A packet above kMaxPacketBytes is

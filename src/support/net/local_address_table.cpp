@@ -5,8 +5,8 @@
 namespace fleetbrain {
 namespace {
 
-// A full table is cleared, and each peer's next packet restores its entry.
-constexpr std::size_t kMaxPeerCount = 1 << 17;
+// A full stripe is cleared, and each peer's next packet restores its entry.
+constexpr std::size_t kMaxStripePeerCount = 1 << 10;
 
 }  // namespace
 
@@ -23,32 +23,41 @@ bool request_local_addresses(int descriptor, const Endpoint& endpoint) {
           set_option(IPPROTO_IPV6, IPV6_RECVPKTINFO, 1));
 }
 
-void LocalAddressTable::clear_if_full() {
-  if (addresses_.size() == kMaxPeerCount) {
-    addresses_.clear();
-  }
+LocalAddressTable::Stripe& LocalAddressTable::get_stripe(const Endpoint& peer) {
+  const std::string_view address(reinterpret_cast<const char*>(peer.address.data()),
+                                 peer.address.size());
+  return stripes_[(std::hash<std::string_view>{}(address) + peer.port) % stripes_.size()];
 }
 
-void LocalAddressTable::copy_address(const LocalAddressTable& other, const Endpoint& peer) {
-  if (const auto entry = other.addresses_.find(peer); entry != other.addresses_.end()) {
-    clear_if_full();
-    addresses_[peer] = entry->second;
+void LocalAddressTable::record_address(const Endpoint& peer, const Address& address) {
+  if (is_empty_) {
+    is_empty_ = false;
   }
+  Stripe& stripe = get_stripe(peer);
+  const std::lock_guard lock(stripe.mutex);
+  if (stripe.addresses.size() == kMaxStripePeerCount) {
+    stripe.addresses.clear();
+  }
+  stripe.addresses[peer] = address;
 }
 
 void LocalAddressTable::record_packet(const Endpoint& source, msghdr& header) {
-  clear_if_full();
   if (const auto ipv4 = find_control_message<in_pktinfo>(header, IPPROTO_IP, IP_PKTINFO)) {
-    addresses_[source] = ipv4->ipi_spec_dst;
+    record_address(source, ipv4->ipi_spec_dst);
   } else if (const auto ipv6 =
                  find_control_message<in6_pktinfo>(header, IPPROTO_IPV6, IPV6_PKTINFO)) {
-    addresses_[source] = ipv6->ipi6_addr;
+    record_address(source, ipv6->ipi6_addr);
   }
 }
 
-void LocalAddressTable::set_source_address(const Endpoint& destination, msghdr& header) const {
-  const auto entry = addresses_.find(destination);
-  if (entry == addresses_.end()) {
+void LocalAddressTable::set_source_address(const Endpoint& destination, msghdr& header) {
+  if (is_empty_) {
+    return;
+  }
+  Stripe& stripe = get_stripe(destination);
+  const std::lock_guard lock(stripe.mutex);
+  const auto entry = stripe.addresses.find(destination);
+  if (entry == stripe.addresses.end()) {
     return;
   }
   if (const auto* ipv4 = std::get_if<in_addr>(&entry->second)) {

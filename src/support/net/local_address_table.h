@@ -3,7 +3,10 @@
 #include <netinet/in.h>
 #include <sys/socket.h>
 
+#include <array>
+#include <atomic>
 #include <map>
+#include <mutex>
 #include <variant>
 
 #include "support/common/endpoint.h"
@@ -18,18 +21,26 @@ bool request_local_addresses(int descriptor, const Endpoint& endpoint);
 
 // The local address that each peer last sent to. A socket on a wildcard address would otherwise
 // reply from the address that the route prefers; firewalls drop such a reply, and a robot takes it
-// for another brain's. The table stays empty for a socket on a specific address.
+// for another brain's. The table stays empty for a socket on a specific address. Thread-safe.
 class LocalAddressTable {
  public:
   void record_packet(const Endpoint& source, msghdr& header);
-  void copy_address(const LocalAddressTable& other, const Endpoint& peer);
   // `header.msg_control` must have a capacity of kLocalAddressControlBytes.
-  void set_source_address(const Endpoint& destination, msghdr& header) const;
+  void set_source_address(const Endpoint& destination, msghdr& header);
 
  private:
-  void clear_if_full();
+  using Address = std::variant<in_addr, in6_addr>;
+  // Peers are divided among stripes, so that threads rarely wait for each other.
+  struct Stripe {
+    std::mutex mutex;
+    std::map<Endpoint, Address> addresses;
+  };
 
-  std::map<Endpoint, std::variant<in_addr, in6_addr>> addresses_;
+  Stripe& get_stripe(const Endpoint& peer);
+  void record_address(const Endpoint& peer, const Address& address);
+
+  std::atomic<bool> is_empty_ = true;
+  std::array<Stripe, 256> stripes_;
 };
 
 }  // namespace fleetbrain

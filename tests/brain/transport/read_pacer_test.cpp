@@ -6,34 +6,43 @@ namespace fleetbrain {
 namespace {
 
 constexpr BrainTime kStart{100s};
+constexpr Duration kBulkInterval = 2ms;
 
-TEST(ReadPacerTest, DefersOnlyWhileWorkersAreBusyAtAnOrdinaryRate) {
-  ReadPacer pacer(8);
-  pacer.record_read(kStart, ReadPacer::kHighRatePacketCount, /*is_empty=*/true);
-  EXPECT_EQ(pacer.get_next_read_time(kStart, /*are_workers_busy=*/false), std::nullopt);
-  EXPECT_EQ(pacer.get_next_read_time(kStart, /*are_workers_busy=*/true),
-            kStart + ReadPacer::kMaxDeferral);
-  EXPECT_TRUE(pacer.should_read_after_batch(kStart));
-  EXPECT_EQ(pacer.get_limits(kStart).age, Duration::max());
+TEST(ReadPacerTest, ReadsOnArrivalOrAfterABatchAtAnOrdinaryRate) {
+  ReadPacer pacer(kBulkInterval);
+  pacer.record_read(kStart, {.small_packet_count = ReadPacer::kHighRatePacketCount});
+  EXPECT_EQ(pacer.get_next_read_time(kStart), std::nullopt);
+  EXPECT_TRUE(pacer.is_deferrable(kStart));
+  EXPECT_FALSE(pacer.is_rate_high(kStart));
 }
 
-TEST(ReadPacerTest, SpacesAndLimitsReadsUntilAHighRateEnds) {
-  ReadPacer pacer(512);
-  pacer.record_read(kStart, ReadPacer::kHighRatePacketCount + 1, /*is_empty=*/true);
-  const BrainTime next_time = kStart + ReadPacer::kHighRateInterval;
-  EXPECT_EQ(pacer.get_next_read_time(kStart, /*are_workers_busy=*/false), next_time);
-  EXPECT_FALSE(pacer.should_read_after_batch(next_time - 1ns));
-  EXPECT_TRUE(pacer.should_read_after_batch(next_time));
-  EXPECT_EQ(pacer.get_limits(next_time).deferrable_packet_count, 512);
-  EXPECT_EQ(pacer.get_limits(next_time).age, ReadPacer::kHighRateAgeLimit);
-  EXPECT_FALSE(pacer.is_rate_high(kStart + ReadPacer::kHighRateDuration));
+TEST(ReadPacerTest, SpacesReadsUntilAHighRateEnds) {
+  ReadPacer pacer(kBulkInterval);
+  pacer.record_read(kStart, {.small_packet_count = ReadPacer::kHighRatePacketCount + 1});
+  EXPECT_EQ(pacer.get_next_read_time(kStart), kStart + ReadPacer::kHighRateInterval);
+  EXPECT_FALSE(pacer.is_deferrable(kStart));
+  const BrainTime end_time = kStart + ReadPacer::kHighRateDuration;
+  EXPECT_FALSE(pacer.is_rate_high(end_time));
+  EXPECT_EQ(pacer.get_next_read_time(end_time), std::nullopt);
 }
 
-TEST(ReadPacerTest, NeverLeavesAWorkerIdleBehindABacklog) {
-  ReadPacer pacer(8);
-  pacer.record_read(kStart, 1000, /*is_empty=*/false);
-  EXPECT_EQ(pacer.get_next_read_time(kStart, /*are_workers_busy=*/false), std::nullopt);
-  EXPECT_TRUE(pacer.should_read_after_batch(kStart));
+TEST(ReadPacerTest, NeverWaitsBehindABacklog) {
+  for (const std::size_t packet_count : {32, 1000}) {
+    ReadPacer pacer(kBulkInterval);
+    pacer.record_read(kStart, {.small_packet_count = packet_count, .has_backlog = true});
+    EXPECT_EQ(pacer.get_next_read_time(kStart), std::nullopt);
+    EXPECT_FALSE(pacer.is_deferrable(kStart));
+  }
+}
+
+TEST(ReadPacerTest, CollectsALargeMessageAndDoesNotDeferTheNext) {
+  ReadPacer pacer(kBulkInterval);
+  pacer.record_read(kStart, {.has_bulk_packet = true, .has_partial_message = true});
+  EXPECT_EQ(pacer.get_next_read_time(kStart), kStart + kBulkInterval);
+  pacer.record_read(kStart, {.has_bulk_packet = true});
+  EXPECT_EQ(pacer.get_next_read_time(kStart), std::nullopt);
+  EXPECT_FALSE(pacer.is_deferrable(kStart + 1s));
+  EXPECT_TRUE(pacer.is_deferrable(kStart + ReadPacer::kBulkDuration));
 }
 
 }  // namespace

@@ -84,7 +84,7 @@ TEST_F(DatagramSocketTest, WildcardSocketRepliesFromTheAddressThatTheRequestWasS
     if (!server && !is_ipv4(wildcard)) {
       GTEST_SKIP() << server.error().message;
     }
-    const auto second_socket = *(*server)->open_sibling(/*shares_local_addresses=*/true);
+    const auto second_socket = *(*server)->open_sibling();
     ASSERT_TRUE((*server)->attach_steering_program({BPF_STMT(BPF_RET | BPF_K, 1)}));
     const Endpoint address =
         make_ipv4_endpoint(INADDR_LOOPBACK + 1, (*server)->get_endpoint().port);

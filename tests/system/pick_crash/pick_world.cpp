@@ -1,5 +1,6 @@
 #include "system/pick_crash/pick_world.h"
 
+#include "brain/transport/packet_shard.h"
 #include "policy/simulated/toy_planner.h"
 #include "protocol/conversion.h"
 #include "support/common/check.h"
@@ -26,7 +27,7 @@ Endpoint make_endpoint(std::uint32_t port) {
 }  // namespace
 
 // The chunk service of one brain; TestCluster holds its LedgerNode.
-class PickWorld::Brain : public BrainEnvironment {
+class PickWorld::Brain : public BrainEnvironment, public DatagramSink {
  public:
   Brain(PickWorld& world, std::uint32_t index) : world_(world), index_(index) {}
 
@@ -34,6 +35,7 @@ class PickWorld::Brain : public BrainEnvironment {
     const SecretKey seed = {static_cast<std::uint8_t>(index_), ++start_count_};
     core.emplace(get_time(), world_.ledgers_.get_config(), BrainId{index_}, kClusterSecret, seed,
                  *this);
+    shard.emplace(kClusterSecret, derive_key(seed, "shard"), *this);
     core->handle_worker_ready(get_time(), 0);
   }
 
@@ -44,6 +46,10 @@ class PickWorld::Brain : public BrainEnvironment {
                                        make_endpoint(kFirstBrainPort + index_), bytes);
       }
     });
+  }
+
+  void send_message(BrainTime now, const OutgoingMessage& message) override {
+    shard->send_message(now, message);
   }
 
   void start_batch(std::size_t worker_index, std::vector<PolicyInput> inputs) override {
@@ -68,6 +74,7 @@ class PickWorld::Brain : public BrainEnvironment {
   }
 
   std::optional<BrainCore> core;
+  std::optional<PacketShard> shard;
 
  private:
   [[nodiscard]] BrainTime get_time() const { return world_.ledgers_.get_time(); }
@@ -170,8 +177,9 @@ bool PickWorld::is_robot_under_cloud_control() const {
 
 void PickWorld::send_datagram(const Endpoint& destination, std::string_view packet) {
   schedule_robot_event(kLinkDelay, [=, this, bytes = std::string(packet)] {
-    if (auto& core = brains_.at(destination.port - kFirstBrainPort)->core) {
-      core->handle_datagram(ledgers_.get_time(), ledgers_.get_time(), make_endpoint(1), bytes);
+    if (Brain& brain = *brains_.at(destination.port - kFirstBrainPort); brain.core) {
+      const BrainTime now = ledgers_.get_time();
+      brain.core->handle_datagram(now, {now, make_endpoint(1), bytes}, *brain.shard);
     }
   });
 }
@@ -228,6 +236,9 @@ void PickWorld::run_step() {
     events_.extract(events_.begin()).mapped()();
   }
   for (const auto& brain : brains_) {
+    if (brain->core) {
+      brain->core->handle_shard_timeout(now, now, *brain->shard);
+    }
     if (brain->core && brain->core->get_next_deadline() <= now) {
       brain->core->handle_timeout(now);
     }

@@ -1,4 +1,4 @@
-#include "brain/transport/bulk_receiver.h"
+#include "brain/transport/packet_shard.h"
 
 #include <gtest/gtest.h>
 
@@ -14,9 +14,9 @@ constexpr std::uint32_t kRobotCount = 20;
 constexpr std::size_t kImageBytes = 20'000;
 
 // Robots that send at 10 Hz, evenly spaced, whatever the answers.
-class BulkReceiverTest : public testing::Test {
+class PacketShardTest : public testing::Test {
  protected:
-  BulkReceiverTest() {
+  PacketShardTest() {
     for (std::uint32_t index = 0; index < kRobotCount; ++index) {
       const RobotIdentity identity{SiteId{0}, RobotId{index}};
       channels.emplace_back(ChannelRole::kRobot, identity,
@@ -31,15 +31,17 @@ class BulkReceiverTest : public testing::Test {
     for (const BrainTime end_time = now + duration; now < end_time;) {
       for (Channel& channel : channels) {
         send_request(channel, scale_duration(100ms / kRobotCount, offered_load));
-        receiver.handle_timeout(now += 100ms / kRobotCount);
+        shard.handle_timeout(now += 100ms / kRobotCount, inbox);
       }
     }
-    for (const BulkMessage& bulk : std::exchange(receiver.get_messages(), {})) {
+    for (const ReceivedMessage& bulk : inbox.get_messages()) {
       EXPECT_EQ(bulk.message.chunk_request().sequence(), 7);
       EXPECT_EQ(bulk.message.chunk_request().tensors_size(), bulk.is_dropped ? 0 : 1);
       ++(bulk.is_dropped ? dropped_counts : complete_counts)[bulk.identity.robot_id.value];
     }
-    limit.set_bulk_load(0, receiver.get_load());
+    rejected_count += inbox.rejected_packet_count;
+    inbox.clear();
+    limit.set_bulk_load(0, shard.get_bulk_load());
   }
 
   void send_request(Channel& channel, Duration open_time) {
@@ -49,11 +51,16 @@ class BulkReceiverTest : public testing::Test {
     channel.send_message(now.time_since_epoch(), {}, message);
     for (RecordedDatagram& datagram : uplink.datagrams) {
       datagram.packet.back() = static_cast<char>(datagram.packet.back() ^ (is_forged ? 1 : 0));
-      const PacketOutcome outcome = receiver.receive_packet(now, {}, datagram.packet);
+      const PacketOutcome outcome =
+          shard.receive_packet(now, {now, {}, datagram.packet}, {}, inbox);
       const Duration time = open_time / std::ssize(uplink.datagrams);
-      receiver.record_busy_time(outcome == PacketOutcome::kSkipped ? 0ns : time);
+      shard.record_bulk_time(outcome == PacketOutcome::kSkipped ? 0ns : time);
     }
     uplink.datagrams.clear();
+  }
+
+  void shed_robot(std::uint32_t index) {
+    shard.record_verdict({.identity = {SiteId{0}, RobotId{index}}, .is_sender_shed = true});
   }
 
   BrainTime now{100s};
@@ -62,19 +69,21 @@ class BulkReceiverTest : public testing::Test {
   RecordingSink uplink;
   RecordingSink downlink;
   std::vector<Channel> channels;
-  BulkReceiver receiver{kClusterSecret, SecretKey{3}, downlink};
+  PacketShard shard{kClusterSecret, SecretKey{3}, downlink};
+  Inbox inbox;
+  std::uint64_t rejected_count = 0;
   PacketLimit limit;
   std::vector<int> complete_counts;
   std::vector<int> dropped_counts;
 };
 
-TEST_F(BulkReceiverTest, MeasuresTheLimitAndDropsNothingBelowIt) {
+TEST_F(PacketShardTest, MeasuresTheLimitAndDropsNothingBelowIt) {
   run_for(3s, 0.8);
   EXPECT_EQ(complete_counts, std::vector<int>(kRobotCount, 30));
   EXPECT_NEAR(limit.get_limits().capacity_hz, 200 / 0.8 * BulkLoad::kTargetBusyFraction, 5);
 }
 
-TEST_F(BulkReceiverTest, HeldRobotsLowerTheLimitOnlyByTheirLargeRequests) {
+TEST_F(PacketShardTest, HeldRobotsLowerTheLimitOnlyByTheirLargeRequests) {
   limit.set_bulk_load(0, {.busy_fraction = BulkLoad::kTargetBusyFraction, .messages_per_s = 200});
   for (int index = 0; index < 500; ++index) {
     limit.count_small_request();
@@ -83,21 +92,21 @@ TEST_F(BulkReceiverTest, HeldRobotsLowerTheLimitOnlyByTheirLargeRequests) {
   EXPECT_DOUBLE_EQ(limit.get_limits().capacity_hz, 150);
 }
 
-TEST_F(BulkReceiverTest, OverloadDropsWholeMessagesInTurnAndReportsEach) {
+TEST_F(PacketShardTest, OverloadDropsWholeMessagesInTurnAndReportsEach) {
   run_for(2s, 3);
   run_for(10s, 3);
   for (std::uint32_t index = 0; index < kRobotCount; ++index) {
     EXPECT_NEAR(complete_counts[index], 25, 6);
     EXPECT_EQ(complete_counts[index] + dropped_counts[index], 100);
   }
-  EXPECT_NEAR(receiver.get_load().busy_fraction, BulkLoad::kMaxBusyFraction, 0.08);
-  EXPECT_FALSE(receiver.has_partial_message());
+  EXPECT_NEAR(shard.get_bulk_load().busy_fraction, BulkLoad::kMaxBusyFraction, 0.08);
+  EXPECT_FALSE(shard.has_transfer());
   EXPECT_TRUE(downlink.datagrams.empty());
 }
 
-TEST_F(BulkReceiverTest, DropsTheRequestsOfAShedRobotOnlyNearTheLimit) {
+TEST_F(PacketShardTest, DropsTheRequestsOfAShedRobotOnlyNearTheLimit) {
   run_for(1s, 0.2);
-  receiver.set_shed(make_robot_key(SiteId{0}, RobotId{3}), true);
+  shed_robot(3);
   run_for(1s, 0.2);
   EXPECT_EQ(complete_counts[3], 10);
   run_for(1s, 0.7);
@@ -105,10 +114,10 @@ TEST_F(BulkReceiverTest, DropsTheRequestsOfAShedRobotOnlyNearTheLimit) {
   EXPECT_EQ(complete_counts[4], 10);
 }
 
-TEST_F(BulkReceiverTest, AdmitsOneRequestASecondOfEachShedRobot) {
+TEST_F(PacketShardTest, AdmitsOneRequestASecondOfEachShedRobot) {
   run_for(2s, 0.7);
   for (std::uint32_t index = 0; index < 4; ++index) {
-    receiver.set_shed(make_robot_key(SiteId{0}, RobotId{index}), true);
+    shed_robot(index);
   }
   run_for(10s, 0.7);
   for (std::uint32_t index = 0; index < kRobotCount; ++index) {
@@ -116,11 +125,11 @@ TEST_F(BulkReceiverTest, AdmitsOneRequestASecondOfEachShedRobot) {
   }
 }
 
-TEST_F(BulkReceiverTest, ShedRobotsTakeTurnsInATenthOfTheLimit) {
+TEST_F(PacketShardTest, ShedRobotsTakeTurnsInATenthOfTheLimit) {
   // The limit is about 30 requests a second, of which two served robots send 20.
   run_for(1s, 4);
   for (std::uint32_t index = 2; index < kRobotCount; ++index) {
-    receiver.set_shed(make_robot_key(SiteId{0}, RobotId{index}), true);
+    shed_robot(index);
   }
   run_for(10s, 4);
   run_for(30s, 4);
@@ -129,20 +138,20 @@ TEST_F(BulkReceiverTest, ShedRobotsTakeTurnsInATenthOfTheLimit) {
   }
 }
 
-TEST_F(BulkReceiverTest, ForgedPacketsSetNoLimit) {
+TEST_F(PacketShardTest, ForgedPacketsSetNoLimit) {
   is_forged = true;
   run_for(1s, 1);
   EXPECT_EQ(limit.get_limits().capacity_hz, DriverLimits{}.capacity_hz);
-  EXPECT_GT(limit.get_total_load().rejected_packet_count, 0);
+  EXPECT_GT(rejected_count, 0);
 }
 
-TEST_F(BulkReceiverTest, LiftsTheLimitAndHasNoDeadlineAfterTheLoad) {
+TEST_F(PacketShardTest, LiftsTheLimitAndHasNoDeadlineAfterTheLoad) {
   run_for(1s, 3);
-  while (receiver.get_next_deadline() < now + 10s) {
-    receiver.handle_timeout(receiver.get_next_deadline());
+  while (shard.get_next_deadline() < now + 10s) {
+    shard.handle_timeout(shard.get_next_deadline(), inbox);
   }
-  EXPECT_EQ(receiver.get_next_deadline(), BrainTime::max());
-  EXPECT_EQ(receiver.get_load().busy_fraction, 0);
+  EXPECT_EQ(shard.get_next_deadline(), BrainTime::max());
+  EXPECT_EQ(shard.get_bulk_load().busy_fraction, 0);
 }
 
 TEST(RequestPrefixTest, KeepsTheCompleteFieldsAndThePresenceOfATruncatedTask) {
