@@ -122,11 +122,7 @@ void LoadArm::send_request(RobotTime now) {
   request.mutable_joint_velocities()->Add(group_.state.velocities.begin(),
                                           group_.state.velocities.end());
   if (request.chunk_gap() > 1 || now >= expiry_time_) {
-    encode_trajectory(plan_.get_knots(), *request.mutable_committed_motion());
-    for (const RobotTime time : plan_.get_times()) {
-      request.mutable_committed_motion()->add_times_us(
-          static_cast<std::uint32_t>(std::max(time - now, 0ns) / 1us));
-    }
+    encode_committed_motion(now, *request.mutable_committed_motion());
   }
   encode_request_scene(record, group_.input.tensors.front());
   encode_tensor(group_.input.tensors.front(), *request.add_tensors());
@@ -137,6 +133,22 @@ void LoadArm::send_request(RobotTime now) {
   ++group_.counts.request_count;
   request_time_ = now + period_;
   probe_time_ = std::min(probe_time_, now + reply_timeout_);
+}
+
+// Requires that group_.state is the state at `now`.
+void LoadArm::encode_committed_motion(RobotTime now, proto::Trajectory& motion) const {
+  const auto append_knot = [&](RobotTime time, auto positions, auto velocities) {
+    motion.add_times_us(static_cast<std::uint32_t>((time - now) / 1us));
+    motion.mutable_positions()->Add(positions, positions + toy_arm::kJointCount);
+    motion.mutable_velocities()->Add(velocities, velocities + toy_arm::kJointCount);
+  };
+  append_knot(now, group_.state.positions.data(), group_.state.velocities.data());
+  for (std::size_t index = 0; index < plan_.get_times().size(); ++index) {
+    if (const RobotTime time = plan_.get_times()[index]; time > now) {
+      append_knot(time, &plan_.get_knots().positions[index * toy_arm::kJointCount],
+                  &plan_.get_knots().velocities[index * toy_arm::kJointCount]);
+    }
+  }
 }
 
 void LoadArm::send_probe(RobotTime now) {

@@ -66,6 +66,7 @@ class LoadArm final : private DatagramSink {
   void send_datagram(const Endpoint& destination, std::string_view packet) override;
   void send_ledger_call(RobotTime now);
   void send_request(RobotTime now);
+  void encode_committed_motion(RobotTime now, proto::Trajectory& motion) const;
   void send_probe(RobotTime now);
   void accept_grant(const proto::Grant& grant);
   // Returns nullptr for a copy, or for the reply to a request that is too old.
