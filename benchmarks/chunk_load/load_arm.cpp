@@ -1,5 +1,6 @@
 #include "load_arm.h"
 
+#include <fmt/format.h>
 #include <sys/socket.h>
 
 #include "policy/simulated/toy_planner.h"
@@ -228,8 +229,7 @@ void LoadArm::handle_chunk(RobotTime now, const proto::Chunk& chunk, const Reque
   const RobotTime origin = start_time - Duration{chunk.trimmed_ns()};
   if (!decode_trajectory(chunk.trajectory(), toy_arm::kJointCount, group_.chunk) ||
       !is_planned_chunk(request)) {
-    ++group_.counts.wrong_count;
-    return;
+    return report_wrong_chunk(chunk, "it differs from the policy's plan");
   }
   if (now > start_time || chunk.sequence() - chunk.parent_gap() != accepted_sequence_) {
     ++group_.counts.unusable_count;
@@ -240,10 +240,9 @@ void LoadArm::handle_chunk(RobotTime now, const proto::Chunk& chunk, const Reque
   if (origin >= requests_[sequence_ % requests_.size()].observation_time) {
     plan_.sample_state(origin, group_.state.get_target());
     for (std::size_t joint = 0; joint < toy_arm::kJointCount; ++joint) {
-      if (std::abs(group_.state.positions[joint] - group_.chunk.positions[joint]) >
-          kPositionTolerance) {
-        ++group_.counts.wrong_count;
-        return;
+      if (const double error = group_.state.positions[joint] - group_.chunk.positions[joint];
+          std::abs(error) > kPositionTolerance) {
+        return report_wrong_chunk(chunk, fmt::format("joint {} jumps by {}", joint, error));
       }
     }
   }
@@ -252,6 +251,15 @@ void LoadArm::handle_chunk(RobotTime now, const proto::Chunk& chunk, const Reque
   expiry_time_ = request.observation_time + group_.config.control.horizon;
   plan_.splice_chunk(group_.chunk, origin, start_time);
   plan_.splice_braking(toy_arm::get_joints(), expiry_time_);
+}
+
+void LoadArm::report_wrong_chunk(const proto::Chunk& chunk, std::string_view cause) const {
+  ++group_.counts.wrong_count;
+  fmt::print(
+      stderr,
+      "wrong chunk: robot_id={} counter={} parent_gap={} start_delay_ns={} trimmed_ns={}: {}\n",
+      identity_.robot_id.value, chunk.sequence() & UINT32_MAX, chunk.parent_gap(),
+      chunk.start_delay_ns(), chunk.trimmed_ns(), cause);
 }
 
 bool LoadArm::is_planned_chunk(const Request& request) {

@@ -72,6 +72,7 @@ class LoadArm final : private DatagramSink {
   // Returns nullptr for a copy, or for the reply to a request that is too old.
   const Request* record_reply(std::uint64_t sequence, const proto::RequestSchedule& schedule);
   void handle_chunk(RobotTime now, const proto::Chunk& chunk, const Request& request);
+  void report_wrong_chunk(const proto::Chunk& chunk, std::string_view cause) const;
   [[nodiscard]] bool is_planned_chunk(const Request& request);
   void encode_request_scene(const Request& request, Tensor& tensor) const;
 

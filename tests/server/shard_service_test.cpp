@@ -29,6 +29,7 @@ class ShardServiceTest : public testing::Test {
                             derive_robot_key(kClusterSecret, identity), random, *robot_socket);
     }
   }
+  ~ShardServiceTest() override { service->stop_threads(); }
 
   void echo_requests(Inbox& inbox) {
     for (const ReceivedMessage& received : inbox.get_messages()) {
