@@ -23,26 +23,31 @@ constexpr double kMinGripperSpeed = 1e-4;  // Metres per second.
 constexpr std::uint64_t kFirstRandomStream = 0x41524d00'00000000;
 
 // The permit's round trip, the next request and that chunk's delay all precede the grasp.
-Duration get_permit_lead_time(const Scenario& scenario) {
-  return from_seconds(2 / scenario.control.rate_hz) + scenario.control.horizon / 4;
+Duration get_permit_lead_time(const ControlSettings& control) {
+  return from_seconds(2 / control.rate_hz) + control.horizon / 4;
 }
 
 }  // namespace
 
 std::shared_ptr<const RobotOptions> make_robot_options(const Scenario& scenario,
                                                        const RobotLocation& location) {
-  const std::optional<std::string> zone = find_zone(scenario, location.site, location.robot_id);
-  std::vector<JointSpecification> joints = toy_arm::get_joints();
+  const ControlSettings& control = get_pool_control(scenario, location.pool);
+  // The ledger adds the label of a pool.
+  const std::optional<std::string> zone =
+      scenario.tasks.zone_count > 0 ? find_zone(scenario, location.site, location.robot_id)
+                                    : std::nullopt;
+  std::vector<JointSpecification> joints =
+      rename_joints(scenario, location.pool, toy_arm::get_joints());
   joints[toy_arm::kGripper].grip_sensor = {GripSensorType::kWidth};
   return std::make_shared<const RobotOptions>(
       RobotOptions{.joints = std::move(joints),
                    .tick_period = kTickPeriod,
-                   .rate_hz = scenario.control.rate_hz,
-                   .horizon = scenario.control.horizon,
+                   .rate_hz = control.rate_hz,
+                   .horizon = control.horizon,
                    .access_point = "ap" + std::to_string(location.access_point),
                    .is_simulated = true,
-                   .observation_bytes = scenario.control.observation_bytes,
-                   .min_observation_bytes = scenario.control.min_observation_bytes,
+                   .observation_bytes = control.observation_bytes,
+                   .min_observation_bytes = control.min_observation_bytes,
                    .labels = zone ? std::vector{*zone} : std::vector<std::string>()});
 }
 
@@ -60,7 +65,7 @@ SimulatedArm::SimulatedArm(const ArmContext& context, std::uint32_t robot,
       location_(location),
       options_(std::move(options)),
       credentials_(std::move(credentials)),
-      permit_lead_time_(get_permit_lead_time(context.scenario)),
+      permit_lead_time_(get_permit_lead_time(get_pool_control(context.scenario, location.pool))),
       video_(context.scenario, robot) {}
 
 void SimulatedArm::power_on(Duration now, std::string_view journal, const RobotClock& clock) {

@@ -187,6 +187,13 @@ Availability::Segment Availability::make_segment(const Interval& interval,
     const BrainState& brain = brains[index];
     const BrainRecord& record = context_.brains[index];
     ZoneState& zone = segment.zones[record.zone];
+    brain_counts[record.zone] +=
+        Interval{record.start_time, record.removal_time}.contains_time(interval.start) ? 1 : 0;
+    if (!context_.is_pool_brain(index)) {
+      segment.worker_capacities_hz.push_back(0);
+      segment.usable_brains.push_back(false);
+      continue;
+    }
     segment.capacity_hz +=
         brain.is_running() ? get_brain_capacity_hz(scenario, record.zone) / brain.slow_factor : 0;
     const double capacity_hz =
@@ -195,14 +202,12 @@ Availability::Segment Availability::make_segment(const Interval& interval,
     zone.has_reachable_brain |= brain.is_reachable();
     segment.worker_capacities_hz.push_back(capacity_hz / get_worker_count(scenario, record.zone));
     segment.usable_brains.push_back(brain.is_reachable() && brain.slow_factor <= 1);
-    brain_counts[record.zone] +=
-        Interval{record.start_time, record.removal_time}.contains_time(interval.start) ? 1 : 0;
   }
   const std::vector<const Fault*> faults = list_active_faults(context_, interval.start);
   for (std::uint32_t zone = 0; zone < zones.size(); ++zone) {
     segment.zones[zone].link = apply_wan_faults(scenario, zone, faults);
     segment.zones[zone].can_start_brains =
-        brain_counts[zone] < zones[zone].max_brain_count &&
+        zones[zone].pool == context_.pool && brain_counts[zone] < zones[zone].max_brain_count &&
         std::ranges::none_of(faults, [&](const Fault* fault) {
           return fault->kind == kZoneStockout && fault->zone == zone;
         });

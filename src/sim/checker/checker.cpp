@@ -6,6 +6,7 @@
 #include <future>
 #include <map>
 
+#include "sim/checker/pool_contexts.h"
 #include "sim/checker/purge_check.h"
 #include "sim/checker/refusal_check.h"
 #include "sim/checker/report_builder.h"
@@ -29,9 +30,8 @@ constexpr std::uint64_t kMinLatenessSampleCount = 100;
 // Holds the events of one shard in memory at a time.
 class ShardChecker {
  public:
-  ShardChecker(const RunContext& context, const Availability& availability,
-               const HistorySource& history)
-      : context_(context), availability_(availability), history_(history) {}
+  ShardChecker(const RunContext& context, const PoolContexts& pools, const HistorySource& history)
+      : context_(context), pools_(pools), history_(history) {}
 
   // Checks shards until none is left. Several threads may call it at once.
   Result<Totals> check_shards() {
@@ -62,7 +62,8 @@ class ShardChecker {
     RETURN_IF_ERROR(hash);
     for (auto& [index, events] : robots) {
       if (!events.power_ons.empty()) {
-        check_robot(RobotHistory(context_, index, std::move(events)), totals);
+        const RunContext& context = pools_.get_context(context_.get_pool(events.power_ons.front()));
+        check_robot(RobotHistory(context, index, std::move(events)), totals);
       } else if (!events.tick_runs.empty()) {
         return Error{fmt::format("the history has ticks of robot={} but no power-on", index)};
       }
@@ -72,10 +73,11 @@ class ShardChecker {
 
   void check_robot(const RobotHistory& robot, Totals& totals) const {
     totals.fleet.robots += robot.robot < context_.robots.size() ? 1 : 0;
+    const Availability& availability = pools_.get_availability(robot.context.pool);
     check_motion_safety(robot, totals);
     check_video_references(robot, totals);
-    check_recovery(robot, availability_, totals);
-    check_input_isolation(robot, availability_, totals);
+    check_recovery(robot, availability, totals);
+    check_input_isolation(robot, availability, totals);
     measure_ticks(robot, totals);
     measure_failovers(robot, totals);
     measure_time_budget(robot, totals);
@@ -122,14 +124,17 @@ class ShardChecker {
       check_event_feed(context_, site, events, totals);
       check_retries(context_, site, events, totals);
       check_task_progress(context_, site, events, totals);
-      check_unplaced_items(context_, availability_, events, totals);
+      for (const std::string& pool : list_pool_names(*context_.scenario)) {
+        check_unplaced_items(pools_.get_context(pool), pools_.get_availability(pool), events,
+                             totals);
+      }
       measure_task_waits(context_, events, totals);
     }
     return hash;
   }
 
   const RunContext& context_;
-  const Availability& availability_;
+  const PoolContexts& pools_;
   const HistorySource& history_;
   std::atomic<std::uint32_t> next_index_ = 0;
 };
@@ -172,8 +177,8 @@ Result<Report> check_history(const Scenario& scenario, const HistorySource& hist
   RETURN_IF_ERROR(activity);
   context->activity = *std::move(activity);
   context->history_version = history.get_version();
-  const Availability availability(*context);
-  ShardChecker checker(*context, availability, history);
+  const PoolContexts pools(*context);
+  ShardChecker checker(*context, pools, history);
   std::vector<std::future<Result<Totals>>> workers;
   for (unsigned index = 1; index < thread_count; ++index) {
     workers.push_back(std::async(std::launch::async, [&] { return checker.check_shards(); }));
@@ -186,7 +191,7 @@ Result<Report> check_history(const Scenario& scenario, const HistorySource& hist
     totals->merge_from(*worker_totals);
   }
   check_run(*context, *totals);
-  return build_report(*context, availability, *std::move(totals));
+  return build_report(*context, pools, *std::move(totals));
 }
 
 }  // namespace fleetbrain::sim

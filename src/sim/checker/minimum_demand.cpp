@@ -17,8 +17,7 @@ constexpr double kPacketBytes = 1200;
 constexpr double kChannelAccessUs = 500;
 constexpr std::uint32_t kLargeObservationBytes = 50'000;
 
-double get_min_idle_rate_hz(const RunContext& context) {
-  const ControlSettings& control = context.scenario->control;
+double get_min_idle_rate_hz(const RunContext& context, const ControlSettings& control) {
   // Without activity events, any arm may be active.
   if (context.history_version == 1) {
     return control.min_rate_hz;
@@ -43,12 +42,12 @@ double get_exchange_airtime_us(const WifiSettings& wifi, std::uint32_t mcs,
 }  // namespace
 
 MinimumDemand::MinimumDemand(const RunContext& context)
-    : context_(context),
-      min_idle_rate_hz_(get_min_idle_rate_hz(context)),
-      home_zones_(list_zones(*context.scenario).size()) {
+    : context_(context), home_zones_(list_zones(*context.scenario).size()) {
   const Scenario& scenario = *context.scenario;
   for (const auto& [index, robot] : context.activity.robots) {
-    append_changes(robot, home_zones_[context.get_home_zone(robot.identity.site)]);
+    if (context.get_pool(robot.identity) == context.pool) {
+      append_changes(robot, home_zones_[context.get_home_zone(robot.identity.site)]);
+    }
     add_station(robot, scenario.wifi);
     for (const AppliedFault& applied : context.faults) {
       if (applied.fault->kind == FaultKind::kWifiDegrade &&
@@ -58,15 +57,15 @@ MinimumDemand::MinimumDemand(const RunContext& context)
     }
   }
   std::ranges::for_each(home_zones_, accumulate_changes);
-  for (auto& [key, changes_by_mcs] : access_points_) {
-    for (auto& [mcs, changes] : changes_by_mcs) {
+  for (auto& [key, changes_by_group] : access_points_) {
+    for (auto& [group, changes] : changes_by_group) {
       accumulate_changes(changes);
     }
   }
 }
 
 double MinimumDemand::get_required_capacity_hz(std::uint32_t home_zone, Duration time) const {
-  return get_required_rates(home_zones_[home_zone], time).model_hz;
+  return get_required_rates(context_.pool, home_zones_[home_zone], time).model_hz;
 }
 
 bool MinimumDemand::is_airtime_short(const PowerOnEvent& robot, Duration time) const {
@@ -78,10 +77,12 @@ bool MinimumDemand::is_airtime_short(const PowerOnEvent& robot, Duration time) c
   if (entry == access_points_.end()) {
     return false;
   }
-  const std::uint32_t observation_bytes = context_.scenario->control.get_min_observation_bytes();
   double airtime_us = 0;
-  for (const auto& [mcs, series] : entry->second) {
-    const auto [model_hz, hold_hz] = get_required_rates(series, time);
+  for (const auto& [group, series] : entry->second) {
+    const auto& [pool, mcs] = group;
+    const std::uint32_t observation_bytes =
+        get_pool_control(*context_.run_scenario, pool).get_min_observation_bytes();
+    const auto [model_hz, hold_hz] = get_required_rates(pool, series, time);
     airtime_us += model_hz * get_exchange_airtime_us(wifi, mcs, observation_bytes) +
                   hold_hz * get_exchange_airtime_us(wifi, mcs, 0);
   }
@@ -93,8 +94,10 @@ bool MinimumDemand::is_airtime_short(const PowerOnEvent& robot, Duration time) c
 void MinimumDemand::add_station(const RobotActivity& robot, const WifiSettings& wifi) {
   if (wifi.has_limited_airtime()) {
     const PowerOnEvent& identity = robot.identity;
-    auto& changes_by_mcs = access_points_[{identity.site, identity.access_point, &wifi}];
-    append_changes(robot, changes_by_mcs[get_station_mcs(wifi, identity.robot_id)]);
+    auto& changes_by_group = access_points_[{identity.site, identity.access_point, &wifi}];
+    append_changes(
+        robot,
+        changes_by_group[{context_.get_pool(identity), get_station_mcs(wifi, identity.robot_id)}]);
   }
 }
 
@@ -115,13 +118,16 @@ void MinimumDemand::accumulate_changes(CountSeries& changes) {
   }
 }
 
-MinimumDemand::RequestRates MinimumDemand::get_required_rates(const CountSeries& series,
+MinimumDemand::RequestRates MinimumDemand::get_required_rates(const std::string& pool,
+                                                              const CountSeries& series,
                                                               Duration time) const {
   const auto next = std::ranges::upper_bound(series, time, {}, &RobotCounts::time);
   const RobotCounts counts = next == series.begin() ? RobotCounts{} : next[-1];
-  const double active_hz = counts.active_count * context_.scenario->control.min_rate_hz;
-  const double idle_hz = (counts.powered_count - counts.active_count) * min_idle_rate_hz_;
-  return context_.scenario->policy.idle_mode == IdleMode::kHold
+  const ControlSettings& control = get_pool_control(*context_.run_scenario, pool);
+  const double active_hz = counts.active_count * control.min_rate_hz;
+  const double idle_hz =
+      (counts.powered_count - counts.active_count) * get_min_idle_rate_hz(context_, control);
+  return get_pool_policy(*context_.run_scenario, pool).idle_mode == IdleMode::kHold
              ? RequestRates{active_hz, idle_hz}
              : RequestRates{active_hz + idle_hz, 0};
 }

@@ -15,9 +15,9 @@ class MinimumDemand {
   // `context` must outlive the object.
   explicit MinimumDemand(const RunContext& context);
 
-  // Of the sites with that home zone.
+  // Of the context's pool, at the sites with that home zone.
   [[nodiscard]] double get_required_capacity_hz(std::uint32_t home_zone, Duration time) const;
-  // Whether the access point of `robot` has too little airtime.
+  // Whether the access point of `robot` has too little airtime for the robots of all pools.
   [[nodiscard]] bool is_airtime_short(const PowerOnEvent& robot, Duration time) const;
 
  private:
@@ -35,16 +35,17 @@ class MinimumDemand {
   void add_station(const RobotActivity& robot, const WifiSettings& wifi);
   static void append_changes(const RobotActivity& robot, CountSeries& changes);
   static void accumulate_changes(CountSeries& changes);
-  [[nodiscard]] RequestRates get_required_rates(const CountSeries& series, Duration time) const;
+  [[nodiscard]] RequestRates get_required_rates(const std::string& pool, const CountSeries& series,
+                                                Duration time) const;
   [[nodiscard]] const WifiSettings& get_wifi_settings(const PowerOnEvent& robot,
                                                       Duration time) const;
 
   const RunContext& context_;
-  double min_idle_rate_hz_;
   std::vector<CountSeries> home_zones_;
-  // By site, access point and each of its settings that limits the airtime, and then by MCS.
+  // By site, access point and each of its settings that limits the airtime, and then by pool and
+  // MCS.
   using CellKey = std::tuple<std::uint32_t, std::uint32_t, const WifiSettings*>;
-  std::map<CellKey, std::map<std::uint32_t, CountSeries>> access_points_;
+  std::map<CellKey, std::map<std::pair<std::string, std::uint32_t>, CountSeries>> access_points_;
 };
 
 }  // namespace fleetbrain::sim

@@ -144,11 +144,21 @@ void set_brain_metrics(const RunContext& context, const Counters& sum, ReportMet
   const Scenario& scenario = *context.scenario;
   metrics.brain_count = scenario.brains.count;
   double capacity_hz = 0;
-  for (std::uint32_t zone = 0; zone < list_zones(scenario).size(); ++zone) {
-    capacity_hz += get_brain_capacity_hz(scenario, zone) * get_zone_brains(scenario, zone).count;
+  double demand_hz = 0;
+  const std::vector<BrainLocation> brains = list_initial_brains(scenario);
+  for (const std::string& pool : list_pool_names(scenario)) {
+    const Scenario selected = select_pool(scenario, pool);
+    for (std::uint32_t brain = 0; brain < brains.size(); ++brain) {
+      if (const std::uint32_t zone = brains[brain].zone;
+          get_brain_pool(scenario, brain, zone) == pool) {
+        capacity_hz += get_brain_capacity_hz(selected, zone);
+      }
+    }
+    demand_hz +=
+        static_cast<double>(std::ranges::count(context.robots, pool, &RobotLocation::pool)) *
+        selected.control.rate_hz;
   }
-  metrics.load =
-      get_ratio(static_cast<double>(metrics.robot_count) * scenario.control.rate_hz, capacity_hz);
+  metrics.load = get_ratio(demand_hz, capacity_hz);
   if (context.usage.empty()) {
     return;
   }
@@ -175,7 +185,7 @@ TimelinePoint make_timeline_point(const TimeBin& bin, double length_s) {
           .picks_per_s = get_ratio(counters.picks, length_s)};
 }
 
-void add_timeline(const RunContext& context, const Availability& availability, const Totals& totals,
+void add_timeline(const RunContext& context, const PoolContexts& pools, const Totals& totals,
                   Report& report) {
   const Duration origin = context.measured.start;
   for (std::size_t index = 0; index < totals.bins.size(); ++index) {
@@ -186,7 +196,7 @@ void add_timeline(const RunContext& context, const Availability& availability, c
     const double length_s = to_seconds(interval.get_length());
     TimelinePoint point = make_timeline_point(totals.bins[index], length_s);
     point.time_s = to_seconds(interval.start - origin) + length_s / 2;
-    point.capacity_per_s = availability.get_chunk_capacity(interval) / length_s;
+    point.capacity_per_s = pools.get_chunk_capacity(interval) / length_s;
     report.timeline.push_back(point);
   }
 }
@@ -271,7 +281,7 @@ ExpectationResult evaluate_expectation(const Expectation& expectation,
 
 }  // namespace
 
-Report build_report(const RunContext& context, const Availability& availability, Totals totals) {
+Report build_report(const RunContext& context, const PoolContexts& pools, Totals totals) {
   Counters sum;
   for (const TimeBin& bin : totals.bins) {
     sum += bin.counters;
@@ -280,8 +290,8 @@ Report build_report(const RunContext& context, const Availability& availability,
   ReportMetrics& metrics = report.metrics;
   metrics.violation_count = totals.fleet.violations;
   metrics.robot_count = totals.fleet.robots;
-  metrics.goodput_fraction = get_ratio(sum.chunks_run - sum.held_chunks_run,
-                                       availability.get_chunk_capacity(context.measured));
+  metrics.goodput_fraction =
+      get_ratio(sum.chunks_run - sum.held_chunks_run, pools.get_chunk_capacity(context.measured));
   set_tick_metrics(sum, totals, metrics);
   if (context.history_version > 1) {
     set_activity_metrics(sum, totals, metrics);
@@ -294,7 +304,7 @@ Report build_report(const RunContext& context, const Availability& availability,
   set_motion_metrics(totals, metrics);
   set_brain_metrics(context, sum, metrics);
   set_zone_metrics(context, totals, metrics);
-  add_timeline(context, availability, totals, report);
+  add_timeline(context, pools, totals, report);
   add_faults(context, totals, report);
   add_worst_robots(totals, report);
   add_time_budget(context, totals.time_budget, report);

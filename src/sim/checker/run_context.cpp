@@ -133,7 +133,8 @@ class RunEventCollector {
 }  // namespace
 
 Result<RunContext> load_run_context(const Scenario& scenario, const HistorySource& history) {
-  RunContext context{.scenario = &scenario, .robots = list_robots(scenario)};
+  RunContext context{
+      .scenario = &scenario, .run_scenario = &scenario, .robots = list_robots(scenario)};
   RunEventCollector collector(context);
   const Result<std::uint64_t> hash =
       read_events(history, kRunShard, [&](const Event& event) { std::visit(collector, event); });

@@ -8,6 +8,7 @@
 #include "sim/checker/fleet_activity.h"
 #include "sim/checker/interval_set.h"
 #include "sim/history/history.h"
+#include "sim/scenario/scenario_pools.h"
 #include "sim/scenario/zones.h"
 
 namespace fleetbrain::sim {
@@ -44,7 +45,9 @@ struct BrainRecord {
 
 // The events of the whole run, which every other part of the checker reads.
 struct RunContext {
-  const Scenario* scenario = nullptr;
+  const Scenario* scenario = nullptr;      // Its policy and control are those of `pool`.
+  const Scenario* run_scenario = nullptr;  // As it was run.
+  std::string pool;                        // Whose robots the context checks.
   std::vector<RobotLocation> robots;
   Duration warmup_start{};
   Interval measured;
@@ -64,6 +67,12 @@ struct RunContext {
   // 0 for a brain that the run did not start.
   [[nodiscard]] std::uint32_t get_zone(std::uint32_t brain) const {
     return brain < brains.size() ? brains[brain].zone : 0;
+  }
+  [[nodiscard]] bool is_pool_brain(std::uint32_t brain) const {
+    return get_brain_pool(*scenario, brain, get_zone(brain)) == pool;
+  }
+  [[nodiscard]] std::string get_pool(const PowerOnEvent& robot) const {
+    return get_robot_pool(*scenario, robot.site, robot.robot_id);
   }
   [[nodiscard]] std::uint32_t get_home_zone(std::uint32_t site) const {
     return site < scenario->sites.size() ? scenario->sites[site].home_zone : 0;

@@ -118,6 +118,11 @@ class SafetyCheck {
                        "sequence={} ran before a chunk of epoch={} had arrived for it",
                        run.sequence, run.epoch);
     } else {
+      if (!robot_.context.is_pool_brain(exchange->chunk->brain)) {
+        report_violation(first_time, "P6", "sequence={} ran, but brain={} is not in pool={}",
+                         run.sequence, exchange->chunk->brain,
+                         format_pool_name(robot_.context.pool));
+      }
       check_times(*exchange, first_time, get_last_tick_time(run));
       if (previous_run != nullptr &&
           run.sequence > std::exchange(started_sequence_, run.sequence)) {

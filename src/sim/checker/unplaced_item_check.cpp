@@ -68,7 +68,9 @@ void check_unplaced_items(const RunContext& context, const Availability& availab
         return (event.step == PickStep::kPlace || event.step == PickStep::kDrop) &&
                event.attempt == grasp.attempt;
       };
-      if (grasp.step != PickStep::kGrasp || std::ranges::any_of(task.steps, is_release)) {
+      if (grasp.step != PickStep::kGrasp ||
+          get_robot_pool(*context.scenario, grasp.site, grasp.robot_id) != context.pool ||
+          std::ranges::any_of(task.steps, is_release)) {
         continue;
       }
       const auto [first, last] =

@@ -9,6 +9,7 @@
 #include "sim/fuzz/idle_stage.h"
 #include "sim/fuzz/link_limit_stage.h"
 #include "sim/fuzz/operator_faults.h"
+#include "sim/fuzz/pool_stage.h"
 #include "sim/fuzz/retention_stage.h"
 #include "sim/fuzz/scenario_draft.h"
 #include "sim/fuzz/task_faults.h"
@@ -189,10 +190,11 @@ void draw_base_scenario(ScenarioDraft& draft) { BaseGenerator(draft).draw_scenar
 
 // Each stage has its own random stream, so a stage that is appended changes no earlier draw.
 constexpr std::array kStages = {
-    &draw_base_scenario, &draw_upgrades,  &draw_operator_faults, &draw_bad_inputs,
-    &draw_task_faults,   &draw_timing,    &draw_idle_mode,       &draw_contention,
-    &draw_task_features, &draw_retention, &draw_zones,           &draw_link_limits,
-    &draw_decoding,      &draw_video,
+    &draw_base_scenario, &draw_upgrades,    &draw_operator_faults,
+    &draw_bad_inputs,    &draw_task_faults, &draw_timing,
+    &draw_idle_mode,     &draw_contention,  &draw_task_features,
+    &draw_retention,     &draw_zones,       &draw_link_limits,
+    &draw_decoding,      &draw_video,       &draw_pool,
 };
 
 }  // namespace

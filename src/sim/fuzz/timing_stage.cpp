@@ -19,16 +19,19 @@ bool has_feasible_timing(const Scenario& scenario) {
          min_demand_hz <= kMaxMinimumLoad * scenario.brains.count * get_brain_capacity_hz(scenario);
 }
 
+void draw_rates(ScenarioDraft& draft, ControlSettings& control) {
+  control.rate_hz = draft.draw_choice({1, 2, 3, 5, 10, 20, 30});
+  control.min_rate_hz = control.rate_hz / draft.draw_choice({1, 2, 6});
+  control.horizon = draft.draw_choice<Duration>({350ms, 500ms, 800ms, 1s, 1500ms, 2s, 2s});
+}
+
 void draw_timing(ScenarioDraft& draft) {
   Scenario& scenario = draft.get_scenario();
   if (!draft.draw_bernoulli(0.5)) {
     return;
   }
-  ControlSettings& control = scenario.control;
   do {
-    control.rate_hz = draft.draw_choice({1, 2, 3, 5, 10, 20, 30});
-    control.min_rate_hz = control.rate_hz / draft.draw_choice({1, 2, 6});
-    control.horizon = draft.draw_choice<Duration>({350ms, 500ms, 800ms, 1s, 1500ms, 2s, 2s});
+    draw_rates(draft, scenario.control);
     scenario.brains.worker_count = draft.draw_choice({1, 1, 2, 4});
     scenario.policy.delay.batch_base = draft.draw_choice<Duration>({2ms, 25ms, 60ms, 150ms, 300ms});
     for (SiteSettings& site : scenario.sites) {

@@ -11,4 +11,7 @@ bool has_feasible_timing(const Scenario& scenario);
 // at the nominal rate can then exceed the pool's capacity.
 void draw_timing(ScenarioDraft& draft);
 
+// Sets rate_hz, min_rate_hz and the horizon, which need not be feasible.
+void draw_rates(ScenarioDraft& draft, ControlSettings& control);
+
 }  // namespace fleetbrain::sim

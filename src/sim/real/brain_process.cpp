@@ -87,6 +87,7 @@ std::vector<std::string> BrainProcess::make_arguments() const {
     const BrainConfig brain = make_brain_config(scenario_, brain_, location_);
     options.insert({{"--join", list_join_addresses(deployment_.config.cluster)},
                     {"--zone", brain.zone},
+                    {"--pool", format_pool_name(brain.pool)},
                     {"--rack", std::to_string(brain.rack)},
                     {"--workers", std::to_string(brain.worker_count)},
                     {"--robot-address", format_endpoint(placement.robot_endpoint)},
@@ -301,6 +302,7 @@ void BrainProcess::end_pause(std::uint32_t fault_index) {
 
 Result<> BrainProcess::write_slowed_config() {
   ConfigFile config = deployment_.config;
+  config.select_pool(make_brain_config(scenario_, brain_, location_).pool);
   SimulatedPolicyConfig& delay = config.cluster.policy.simulated;
   for (const std::uint32_t fault_index : slow_faults_) {
     delay = scale_batch_delay(delay, scenario_.faults[fault_index].factor);

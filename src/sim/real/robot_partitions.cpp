@@ -5,6 +5,7 @@
 #include <functional>
 #include <numeric>
 
+#include "sim/scenario/scenario_pools.h"
 #include "support/common/datagram.h"
 
 namespace fleetbrain::sim {
@@ -18,8 +19,12 @@ constexpr double kMaxArmsPerPartition = 400;
 constexpr double kMinArmsPerPartition = 4;
 
 double get_max_partition_size(const Scenario& scenario) {
-  const std::size_t packets_per_chunk = scenario.control.observation_bytes / kMaxPacketBytes + 2;
-  const double packet_rate = scenario.control.rate_hz * static_cast<double>(packets_per_chunk);
+  double packet_rate = 0;
+  for (const std::string& pool : list_pool_names(scenario)) {
+    const ControlSettings& control = get_pool_control(scenario, pool);
+    const std::size_t packets_per_chunk = control.observation_bytes / kMaxPacketBytes + 2;
+    packet_rate = std::max(packet_rate, control.rate_hz * static_cast<double>(packets_per_chunk));
+  }
   return std::clamp(kMaxPacketsPerSecond / packet_rate, kMinArmsPerPartition, kMaxArmsPerPartition);
 }
 

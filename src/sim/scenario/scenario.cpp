@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sim/scenario/scenario_pools.h"
 #include "sim/scenario/simulated_tasks.h"
 #include "sim/scenario/zones.h"
 
@@ -15,7 +16,9 @@ std::vector<RobotLocation> list_robots(const Scenario& scenario) {
     RobotLocation& next = next_locations[site];
     const std::uint32_t group_size = scenario.sites[site].robots_per_access_point;
     for (std::uint32_t index = 0; index < count; ++index) {
-      robots.push_back({site, next.robot_id++, next.access_point + index / group_size, join_fault});
+      robots.push_back({site, next.robot_id, next.access_point + index / group_size, join_fault,
+                        get_robot_pool(scenario, site, next.robot_id)});
+      ++next.robot_id;
     }
     next.access_point += (count + group_size - 1) / group_size;
   };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -47,6 +48,7 @@ struct ZoneSettings {
   bool is_ephemeral = false;
   std::uint32_t max_brain_count = 0;
   Duration start_delay = 20s;
+  std::string pool{};  // Of its brains that no PoolSettings lists. Empty for the default pool.
 
   [[nodiscard]] bool is_autoscaled() const { return max_brain_count > 0; }
 };
@@ -69,6 +71,15 @@ struct ControlSettings : ControlConfig {
   [[nodiscard]] std::uint32_t get_min_observation_bytes() const {
     return min_observation_bytes.value_or(observation_bytes);
   }
+};
+
+// A pool besides the default one, which Scenario::policy and Scenario::control describe.
+struct PoolSettings {
+  std::string name;
+  std::vector<std::uint32_t> brains;  // Of those that run at the start.
+  std::string joint_prefix;
+  PolicySettings policy;
+  ControlSettings control;
 };
 
 enum class WifiModel : std::uint8_t { kQueue, kContention };
@@ -164,6 +175,8 @@ struct SiteSettings {
   std::uint32_t robots_per_access_point = 300;
   Duration wan_delay = 2ms;
   std::uint32_t home_zone = 0;  // Index into Scenario::zones.
+  // By the name of a pool. The lowest robot ids fill them in order.
+  std::map<std::string, std::uint32_t> pool_robot_counts{};
 };
 
 enum class FaultKind : std::uint8_t {
@@ -282,6 +295,7 @@ struct Scenario {
   VirtualSettings virtual_time;
   std::optional<CellularSettings> cellular;
   std::vector<ZoneSettings> zones;
+  std::vector<PoolSettings> pools;
   std::vector<SiteSettings> sites;
   std::vector<Fault> faults;  // In file order, which need not be time order.
   std::vector<Expectation> expectations;
@@ -295,6 +309,7 @@ struct RobotLocation {
   std::uint32_t robot_id = 0;  // Within the site, from 0.
   std::uint32_t access_point = 0;
   std::optional<std::uint32_t> join_fault;  // Index of the robot_join that powers it on.
+  std::string pool{};
 };
 
 // Returns the initial robots site by site, then those of each robot_join in file order. A robot's

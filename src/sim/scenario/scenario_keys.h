@@ -70,6 +70,14 @@ void visit_keys(Keys& keys, ZoneSettings& zone) {
   keys.visit_boolean("is_ephemeral", zone.is_ephemeral);
   keys.visit_number("max_brains", zone.max_brain_count, 0, kMaxBrainCount);
   keys.visit_number("start_delay_s", zone.start_delay, 0, kMaxSeconds);
+  keys.visit_pool("pool", zone.pool);
+}
+
+template <typename Keys>
+void visit_keys(Keys& keys, PoolSettings& pool) {
+  keys.require_key("name").visit_string("name", pool.name);
+  keys.visit_brains("brains", pool.brains);
+  keys.visit_string("joint_prefix", pool.joint_prefix);
 }
 
 template <typename Keys>
@@ -187,6 +195,7 @@ void visit_keys(Keys& keys, SiteSettings& site) {
   keys.require_key("robots").visit_number("robots", site.robot_count, 0, kMaxRobotCount);
   keys.visit_number("robots_per_access_point", site.robots_per_access_point, 1, kMaxRobotCount);
   keys.visit_number("wan_delay_ms", site.wan_delay, 0, 10'000);
+  keys.visit_pool_counts("pool_robots", site.pool_robot_counts);
   if (keys.has_zones()) {
     keys.require_key("home_zone").visit_zone("home_zone", site.home_zone);
   }

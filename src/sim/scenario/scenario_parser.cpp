@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <limits>
+#include <set>
 #include <utility>
 
 #include "config/batch_time_table.h"
@@ -9,6 +10,7 @@
 #include "sim/scenario/report_metrics.h"
 #include "sim/scenario/scenario_file.h"
 #include "sim/scenario/scenario_keys.h"
+#include "sim/scenario/scenario_pools.h"
 #include "support/common/check.h"
 #include "support/common/text.h"
 #include "support/toml/toml_reader.h"
@@ -75,6 +77,22 @@ class KeyReader {
   }
   void visit_zone(std::string_view key, std::uint32_t& zone) {
     store_result(key, find_zone(scenario_, table_.get_string(key)), zone);
+  }
+  // read_pools checks the name, because the zones precede the pools.
+  void visit_pool(std::string_view key, std::string& pool) { visit_string(key, pool); }
+  void visit_brains(std::string_view key, std::vector<std::uint32_t>& brains) {
+    for (const std::int64_t brain : table_.get_integers(key, 0, scenario_.brains.count - 1)) {
+      brains.push_back(static_cast<std::uint32_t>(brain));
+    }
+  }
+  void visit_pool_counts(std::string_view key, std::map<std::string, std::uint32_t>& counts) {
+    const TomlTable table = table_.get_table(key);
+    for (const std::string& name : table.get_keys()) {
+      if (std::ranges::count(scenario_.pools, name, &PoolSettings::name) == 0) {
+        return table.report_error(name, "no [[pools]] table has this name");
+      }
+      counts[name] = table.get_integer(name, 0U, 0, static_cast<std::int64_t>(kMaxRobotCount));
+    }
   }
   void visit_target(std::string_view key, FaultTarget& target) {
     store_result(key, parse_target(scenario_, table_.get_string(key)), target);
@@ -179,6 +197,12 @@ void read_zones(const TomlTable& root, Scenario& scenario) {
   }
 }
 
+void check_control(const TomlTable& table, ControlSettings& control) {
+  apply_limit(table, "min_rate_hz", control.min_rate_hz, "rate_hz", control.rate_hz);
+  check_idle_rates(table, control);
+  check_horizon(table, control);
+}
+
 void read_settings(const TomlTable& root, Scenario& scenario) {
   read_keys(root, scenario, scenario);
   visit_tables(scenario, [&](std::string_view name, auto& settings) {
@@ -193,11 +217,40 @@ void read_settings(const TomlTable& root, Scenario& scenario) {
   if (root.has_key("cellular")) {
     read_keys(root.get_table("cellular"), scenario, scenario.cellular.emplace());
   }
-  ControlSettings& control = scenario.control;
-  const TomlTable control_table = root.get_table("control");
-  apply_limit(control_table, "min_rate_hz", control.min_rate_hz, "rate_hz", control.rate_hz);
-  check_idle_rates(control_table, control);
-  check_horizon(control_table, control);
+  check_control(root.get_table("control"), scenario.control);
+}
+
+void read_pools(const TomlTable& root, Scenario& scenario) {
+  const auto has_pool = [&](const std::string& name) {
+    return std::ranges::count(scenario.pools, name, &PoolSettings::name) > 0;
+  };
+  const auto get_codec = [](auto& control) {
+    return std::tie(control.codec, control.inter_frame_ratio, control.key_frame_ratio);
+  };
+  std::set<std::uint32_t> brains;
+  for (const TomlTable& table : root.get_tables("pools")) {
+    PoolSettings pool;
+    get_codec(pool.control) = get_codec(scenario.control);
+    read_keys(table, scenario, pool);
+    read_keys(table.get_table("policy"), scenario, pool.policy);
+    read_keys(table.get_table("control"), scenario, pool.control);
+    check_control(table.get_table("control"), pool.control);
+    check_name(table, "pool", pool.name, pool.name == kDefaultPoolName || has_pool(pool.name));
+    if (get_codec(pool.control) != get_codec(scenario.control)) {
+      table.report_error("control", "the codec and its ratios must be those of [control]");
+    }
+    for (const std::uint32_t brain : pool.brains) {
+      if (!brains.insert(brain).second) {
+        table.report_error("brains", fmt::format("brain {} is listed twice", brain));
+      }
+    }
+    scenario.pools.push_back(pool);
+  }
+  for (const TomlTable& table : root.get_tables("zones")) {
+    if (table.has_key("pool") && !has_pool(table.get_string("pool"))) {
+      table.report_error("pool", "no [[pools]] table has this name");
+    }
+  }
 }
 
 void read_sites(const TomlTable& root, Scenario& scenario) {
@@ -218,6 +271,11 @@ void read_sites(const TomlTable& root, Scenario& scenario) {
                                                   scenario.zones[site.home_zone].name));
     }
     scenario.sites.push_back(site);
+    const auto index = static_cast<std::uint32_t>(scenario.sites.size() - 1);
+    if (!get_robot_pool(scenario, index, site.robot_count).empty()) {
+      table.report_error("pool_robots",
+                         fmt::format("the sum exceeds robots = {}", site.robot_count));
+    }
   }
 }
 
@@ -304,6 +362,7 @@ TomlCallback make_root_reader(Scenario& scenario) {
   return [&scenario](const TomlTable& root) {
     read_zones(root, scenario);
     read_settings(root, scenario);
+    read_pools(root, scenario);
     read_sites(root, scenario);
     read_faults(root, scenario);
     read_expectations(root.get_table("expect"), scenario);

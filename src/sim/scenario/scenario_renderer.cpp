@@ -48,6 +48,19 @@ class KeyWriter {
   void visit_zone(std::string_view key, std::uint32_t zone) {
     visit_string(key, scenario_.zones[zone].name);
   }
+  void visit_pool(std::string_view key, const std::string& pool) {
+    if (!pool.empty()) {
+      visit_string(key, pool);
+    }
+  }
+  void visit_brains(std::string_view key, const std::vector<std::uint32_t>& brains) {
+    append_line(key, fmt::format("[{}]", fmt::join(brains, ", ")));
+  }
+  void visit_pool_counts(std::string_view key, const std::map<std::string, std::uint32_t>& counts) {
+    for (const auto& [pool, count] : counts) {
+      append_line(fmt::format("{}.{}", key, pool), count);
+    }
+  }
   void visit_target(std::string_view key, const FaultTarget& target) {
     visit_string(key, format_target(scenario_, target));
   }
@@ -80,6 +93,14 @@ std::string render_scenario(const Scenario& scenario) {
   for (ZoneSettings& zone : copy.zones) {
     output += "\n[[zones]]\n";
     visit_keys(writer, zone);
+  }
+  for (PoolSettings& pool : copy.pools) {
+    output += "\n[[pools]]\n";
+    visit_keys(writer, pool);
+    output += "\n[pools.policy]\n";
+    visit_keys(writer, pool.policy);
+    output += "\n[pools.control]\n";
+    visit_keys(writer, pool.control);
   }
   for (SiteSettings& site : copy.sites) {
     output += "\n[[sites]]\n";

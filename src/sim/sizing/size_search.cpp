@@ -132,6 +132,9 @@ Result<std::vector<SizeSearch>> size_scenario(Scenario scenario, const SizeTrial
   if (!scenario.zones.empty()) {
     return Error{"the search varies brains.count, which a scenario with [[zones]] does not have"};
   }
+  if (!scenario.pools.empty()) {
+    return Error{"the search sizes one pool; give each of the [[pools]] a scenario of its own"};
+  }
   std::vector<SizeSearch> searches;
   if (scenario.wifi.has_limited_airtime()) {
     Result<SizeSearch> search = search_access_point_size(scenario, run_trial);

@@ -257,9 +257,15 @@ void BrainPool::start_process(std::uint32_t machine) {
   const BrainClock clock{draw_boot_clock(context_.scenario, now, random_)};
   const std::uint32_t start_count = ++machines_[machine].start_count;
   ledger_.start_process(machine, start_count, clock);
-  const auto& config = ledger_.get_config(ledger_.get_brain(machine));
-  shards_[machine].start_process(now, start_count, clock,
-                                 config->joined_brain ? config : context_.config);
+  const std::uint32_t brain = ledger_.get_brain(machine);
+  auto config =
+      ledger_.get_config(brain)->joined_brain ? ledger_.get_config(brain) : context_.config;
+  if (const std::string& pool = config->find_brain(BrainId{brain})->pool; !pool.empty()) {
+    auto pool_config = std::make_shared<ClusterConfig>(*config);
+    pool_config->select_pool(pool);
+    config = std::move(pool_config);
+  }
+  shards_[machine].start_process(now, start_count, clock, config);
 }
 
 void BrainPool::restart_unless_held(std::uint32_t brain) {

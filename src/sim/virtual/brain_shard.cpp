@@ -70,6 +70,7 @@ void BrainShard::start_process(Duration now, std::uint32_t start_count, const Br
   now_ = now;
   clock_ = clock;
   start_count_ = start_count;
+  batch_delay_ = config->policy.simulated;
   core_.emplace(clock_.to_brain_time(now), config, brain_id, context_.cluster_secret,
                 derive_random_seed("brain"), static_cast<BrainEnvironment&>(*this));
   packet_thread_.emplace(*core_, context_.cluster_secret, derive_random_seed("shard"),
@@ -145,7 +146,7 @@ void BrainShard::send_datagram(const Endpoint& destination, std::string_view pac
 void BrainShard::start_batch(std::size_t worker_index, std::vector<PolicyInput> inputs) {
   std::vector<PolicyChunk>& chunks = *worker_results_[worker_index];
   chunks.resize(inputs.size());
-  const Duration delay = draw_batch_delay(context_.scenario.policy.delay, inputs.size(), random_);
+  const Duration delay = draw_batch_delay(batch_delay_, inputs.size(), random_);
   const SimulatedBatch& batch = worker_batches_[worker_index] =
       simulate_batch(inputs, chunks, delay);
   effect_delays_[worker_index] = batch.duration - delay;

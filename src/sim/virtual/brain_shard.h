@@ -73,6 +73,7 @@ class BrainShard final : private BrainEnvironment, private DatagramSink {
   Duration now_{};
   std::uint64_t next_serial_ = 0;
   Random random_;
+  SimulatedPolicyConfig batch_delay_;
   double batch_time_factor_ = 1;
   BrainClock clock_;
   std::uint32_t start_count_ = 0;

@@ -84,7 +84,7 @@ RobotShard::RobotShard(VirtualContext& context, std::uint32_t shard_index,
       tick_spacing_(kTickPeriod / robots.size()) {
   std::shared_ptr<const RobotOptions> options;
   for (const ShardRobot& robot : robots) {
-    if (!options || context.scenario.tasks.zone_count > 0 ||
+    if (!options || context.scenario.tasks.zone_count > 0 || !context.scenario.pools.empty() ||
         robot.location.access_point != arms_.back()->identity.location.access_point) {
       options = make_robot_options(context.scenario, robot.location);
     }

@@ -5,6 +5,7 @@
 #include "config/new_site.h"
 #include "ledger/placement/seed_brains.h"
 #include "policy/simulated/toy_arm.h"
+#include "sim/scenario/scenario_pools.h"
 #include "sim/world/random_streams.h"
 
 namespace fleetbrain::sim {
@@ -14,14 +15,21 @@ BrainConfig make_brain_config(const Scenario& scenario, std::uint32_t brain,
   return {.id = BrainId{brain},
           .rack = location.rack,
           .worker_count = get_worker_count(scenario, location.zone),
-          .zone = scenario.zones.empty() ? "" : scenario.zones[location.zone].name};
+          .zone = scenario.zones.empty() ? "" : scenario.zones[location.zone].name,
+          .pool = get_brain_pool(scenario, brain, location.zone)};
 }
 
 ClusterConfig make_cluster_config(const Scenario& scenario) {
   ClusterConfig config;
-  config.control = static_cast<const ControlConfig&>(scenario.control);
-  config.policy = {scenario.policy.max_batch, toy_arm::get_joints(), scenario.policy.delay,
-                   scenario.policy.idle_mode};
+  for (const std::string& pool : list_pool_names(scenario)) {
+    const PolicySettings& policy = get_pool_policy(scenario, pool);
+    config.other_pools.try_emplace(pool);
+    config.select_pool(pool);
+    config.control = static_cast<const ControlConfig&>(get_pool_control(scenario, pool));
+    config.policy = {policy.max_batch, rename_joints(scenario, pool, toy_arm::get_joints()),
+                     policy.delay, policy.idle_mode};
+  }
+  config.select_pool("");
   const std::vector<BrainLocation> locations = list_initial_brains(scenario);
   for (std::uint32_t brain = 0; brain < locations.size(); ++brain) {
     if (is_listed_brain(scenario, brain)) {
@@ -76,7 +84,8 @@ RobotCredentials make_credentials(const ClusterConfig& config, const SecretKey& 
   RobotIdentity identity = get_identity(robot);
   identity.key_generation = key_generation;
   return {identity, derive_robot_key(cluster_secret, identity),
-          choose_seed_endpoints(config, SiteId{robot.site}, RobotId{robot.robot_id})};
+          choose_seed_endpoints(config, SiteId{robot.site}, RobotId{robot.robot_id}),
+          /*seed_names=*/{}, robot.pool};
 }
 
 }  // namespace fleetbrain::sim

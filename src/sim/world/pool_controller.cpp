@@ -66,6 +66,11 @@ void PoolController::set_site_demand(Duration now, std::uint32_t site,
   }
 }
 
+std::string PoolController::get_pool_name(const std::string& zone_name) const {
+  const auto zone = std::ranges::find(scenario_.zones, zone_name, &ZoneSettings::name);
+  return format_pool_name(zone != scenario_.zones.end() ? zone->pool : "");
+}
+
 void PoolController::scale_zone(Duration now, std::uint32_t zone_index) {
   const ZoneSettings& settings = scenario_.zones[zone_index];
   Zone& zone = zones_[zone_index];

@@ -33,6 +33,8 @@ class PoolController {
   std::vector<Event> take_events() { return std::exchange(events_, {}); }
   // Of the initial and the further brains, by index.
   [[nodiscard]] const std::vector<BrainLocation>& get_locations() const { return locations_; }
+  // Of the further brains of a zone, as the API names it.
+  [[nodiscard]] std::string get_pool_name(const std::string& zone_name) const;
 
  private:
   struct Zone {

@@ -75,7 +75,10 @@ void WarehouseClient::read_demand(Duration now, PoolController& pool) {
     }
     std::map<std::string, double> brain_counts;
     for (const nlohmann::json& zone : reply.body.at("zones")) {
-      brain_counts[zone.at("name").get<std::string>()] = zone.at("desired_brains").get<double>();
+      if (const auto name = zone.at("name").get<std::string>();
+          zone.at("pool") == pool.get_pool_name(name)) {
+        brain_counts[name] = zone.at("desired_brains").get<double>();
+      }
     }
     pool.set_site_demand(reply.get_time(), site_, brain_counts);
   });
