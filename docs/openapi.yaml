@@ -1201,7 +1201,8 @@ components:
       type: object
       required: [id, state, robots, site_robots, active_robots, shed_robots, demand_hz, capacity_hz,
                  load, rate_hz, idle_rate_hz, hold_time_p99_ms, idle_robots, held_robots,
-                 max_rate_hz, required_horizon_ms, zone, joined, pool, model_version, busy_fraction]
+                 max_rate_hz, required_horizon_ms, zone, joined, pool, model_version, busy_fraction,
+                 announcement]
       properties:
         id: {type: integer}
         state: {enum: [serving, not_ready, draining, lost]}
@@ -1210,6 +1211,17 @@ components:
         model_version: {type: [string, "null"]}
         busy_fraction: {type: [number, "null"], description: Of its workers' recent time}
         joined: {type: boolean, description: True if no configuration file lists the brain}
+        announcement:
+          type: [object, "null"]
+          description: What a joined brain states about itself. Null for a listed one.
+          required: [rack, version, digests]
+          properties:
+            rack: {type: integer}
+            version: {type: string}
+            digests:
+              type: object
+              description: Of the shared files that it has loaded, by name.
+              additionalProperties: {type: string}
         robots: {$ref: "#/components/schemas/Count"}
         site_robots: {$ref: "#/components/schemas/Count"}
         shed_robots: {$ref: "#/components/schemas/Count"}

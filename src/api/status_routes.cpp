@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <map>
 
 #include "api/json_writer.h"
 #include "api/request_input.h"
@@ -61,8 +62,22 @@ void write_brain(JsonWriter& writer, const proto::BrainSummary& brain) {
       .add_number_or_null("max_rate_hz", report.max_rate_hz() > 0, report.max_rate_hz())
       .add_number_or_null("required_horizon_ms", report.required_horizon_ms() > 0,
                           report.required_horizon_ms())
-      .add_number("hold_time_p99_ms", report.hold_time_p99_ms())
-      .end_object();
+      .add_number("hold_time_p99_ms", report.hold_time_p99_ms());
+  if (report.has_announcement()) {
+    const proto::BrainAnnouncement& announcement = report.announcement();
+    writer.begin_object("announcement")
+        .add_number("rack", announcement.rack())
+        .add_string("version", announcement.version())
+        .begin_object("digests");
+    for (const auto& [file_name, digest] :
+         std::map(announcement.digests().begin(), announcement.digests().end())) {
+      writer.add_string(file_name, digest);
+    }
+    writer.end_object().end_object();
+  } else {
+    writer.add_null("announcement");
+  }
+  writer.end_object();
 }
 
 void write_zone(JsonWriter& writer, const proto::ZoneStatus& zone) {

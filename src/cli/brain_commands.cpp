@@ -65,11 +65,11 @@ Result<> run_brain(const GlobalOptions& options, RunArguments arguments) {
 Result<> run_brain_list(const GlobalOptions& options) {
   const auto config = load_config(options);
   RETURN_IF_ERROR(config);
-  const auto rows = query_brains(options, *config);
+  const auto rows = query_all_brains(options, *config);
   RETURN_IF_ERROR(rows);
   print_rows(options, *rows,
-             {"id", "rack", "api", "state", "robots", "active_robots", "idle_robots", "shed_robots",
-              "load", "rate_hz", "idle_rate_hz", "version", "ledgers", "detail"});
+             {"id", "zone", "rack", "api", "state", "robots", "active_robots", "idle_robots",
+              "shed_robots", "load", "rate_hz", "idle_rate_hz", "version", "ledgers", "detail"});
   return {};
 }
 

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <future>
+#include <map>
 #include <set>
 
 #include "cli/api_client.h"
@@ -10,9 +12,15 @@
 namespace fleetbrain {
 namespace {
 
+const char* get_state_name(const Json& row) {
+  return row.at("ready") ? "ready" : (row.at("draining") ? "draining" : "unready");
+}
+
 Json make_row(const BrainConfig& brain, const Result<Json>& status) {
   Json row = {
       {"id", brain.id.value},
+      {"zone", brain.zone},
+      {"joined", false},
       {"rack", brain.rack},
       {"api", brain.api_endpoint == Endpoint{} ? brain.api_name
                                                : format_origin(make_origin(brain.api_endpoint))},
@@ -23,7 +31,7 @@ Json make_row(const BrainConfig& brain, const Result<Json>& status) {
     return row;
   }
   row.update(*status);
-  row["state"] = row["ready"] ? "ready" : (row["draining"] ? "draining" : "unready");
+  row["state"] = get_state_name(row);
   std::vector<std::string> ledgers;
   for (const Json& replica : row["replicas"]) {
     ledgers.push_back(format_cell(replica.at("site")) + ":" + format_cell(replica.at("role")));
@@ -44,6 +52,30 @@ std::string format_down_ledgers(const Json& rows, const Json& brain_id) {
     }
   }
   return fmt::format("{}", fmt::join(ledgers, ","));
+}
+
+// Returns no brain if the leader at `api_url` does not answer in time.
+Json query_site_brains(GlobalOptions options, const ConfigFile& config, const std::string& api_url,
+                       const std::string& site_name) {
+  options.api_url = api_url;
+  options.timeout_s = std::min(options.timeout_s, kLeaderTimeoutS);
+  auto client = ApiClient::create_client(options, config);
+  const auto status =
+      client ? client->get_json(get_site_path(site_name) + "/status") : client.error();
+  return status ? status->at("brains") : Json::array();
+}
+
+// `brain` is an element of a site status's "brains".
+Json make_joined_row(Json brain) {
+  brain["ready"] = brain.at("state") == "serving";
+  brain["draining"] = brain.at("state") == "draining";
+  brain["state"] = get_state_name(brain);
+  brain["load"] = brain.at("load").is_null() ? Json(0.0) : brain.at("load");
+  brain["detail"] = "joined";
+  brain.update(Json(brain.at("announcement")));
+  brain.erase("announcement");
+  brain.erase("site_robots");
+  return brain;
 }
 
 }  // namespace
@@ -69,6 +101,39 @@ Result<Json> query_brains(const GlobalOptions& options, const ConfigFile& config
     }
   }
   return Result<Json>(std::move(rows));
+}
+
+Result<Json> query_all_brains(const GlobalOptions& options, const ConfigFile& config) {
+  Result<Json> rows = query_brains(options, config);
+  RETURN_IF_ERROR(rows);
+  std::vector<std::future<Json>> queries;
+  for (const Json& row : *rows) {
+    for (const Json& replica : row.value("replicas", Json::array())) {
+      if (replica.at("role") == "leader") {
+        queries.push_back(std::async(std::launch::async, query_site_brains, options,
+                                     std::cref(config), row.at("api"), replica.at("site")));
+      }
+    }
+  }
+  std::map<std::uint32_t, Json> joined_rows;
+  for (std::future<Json>& query : queries) {
+    for (const Json& brain : query.get()) {
+      if (brain.value("joined", false) && brain.at("state") != "lost") {
+        joined_rows.emplace(brain.at("id"), make_joined_row(brain));
+      }
+    }
+  }
+  for (auto& [id, row] : joined_rows) {
+    rows->push_back(std::move(row));
+  }
+  return rows;
+}
+
+Result<Json> query_joined_brains(const GlobalOptions& options, const ConfigFile& config) {
+  Result<Json> rows = query_all_brains(options, config);
+  RETURN_IF_ERROR(rows);
+  rows->erase(rows->begin(), rows->begin() + std::ssize(config.cluster.brains));
+  return rows;
 }
 
 }  // namespace fleetbrain

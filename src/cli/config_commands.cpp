@@ -1,12 +1,17 @@
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "cli/api_client.h"
+#include "cli/brain_query.h"
 #include "cli/command.h"
 #include "config/brain_addresses.h"
 #include "config/certificate.h"
+#include "config/cluster_secret_file.h"
 #include "config/layout_check.h"
 #include "config/secrets.h"
 #include "config/time_text.h"
+#include "server/cluster_join.h"
 #include "server/server_config.h"
 #include "support/common/check.h"
 #include "support/http/http_server.h"
@@ -114,6 +119,34 @@ Result<> check_reload(const Result<Json>& status, FileDigests& expected_digests)
   return {};
 }
 
+// Joined brains poll the listed ones. Waits until each has loaded `expected_digests` or has left,
+// and adds the others to `failures`. Returns the number of joined brains.
+Result<std::size_t> wait_for_joined_brains(const GlobalOptions& options, const ConfigFile& config,
+                                           FileDigests& expected_digests, Json& failures) {
+  // One poll can go to a listed brain that has stopped answering.
+  const BrainTime deadline = read_brain_clock() + 4 * kClusterPollInterval;
+  for (Progress progress;; std::this_thread::sleep_for(kClusterPollInterval / 8)) {
+    const auto brains = query_joined_brains(options, config);
+    RETURN_IF_ERROR(brains);
+    Json pending = Json::array();
+    for (Json brain : *brains) {
+      brain.at("digests").erase(kClusterSecretFileName);  // Only a restart changes it.
+      if (!check_reload(brain, expected_digests)) {
+        pending.push_back(
+            {{"id", brain.at("id")},
+             {"error",
+              "this joined brain has not followed; see reload_failed or join_refused in "
+              "its log"}});
+      }
+    }
+    if (pending.empty() || read_brain_clock() >= deadline) {
+      failures.insert(failures.end(), pending.begin(), pending.end());
+      return brains->size();
+    }
+    progress.update_text(fmt::format("waiting for {} joined brains", pending.size()));
+  }
+}
+
 Result<> run_reload(const GlobalOptions& options) {
   const auto config = load_config(options);
   RETURN_IF_ERROR(config);
@@ -129,9 +162,15 @@ Result<> run_reload(const GlobalOptions& options) {
       failures.push_back({{"id", brains[index].id.value}, {"error", result.error().message}});
     }
   }
-  const std::size_t reloaded_count = brains.size() - failures.size();
+  std::size_t brain_count = brains.size();
+  if (failures.empty()) {
+    const auto joined_count = wait_for_joined_brains(options, *config, *expected_digests, failures);
+    RETURN_IF_ERROR(joined_count);
+    brain_count += *joined_count;
+  }
+  const std::size_t reloaded_count = brain_count - failures.size();
   print_outcome(options, {{"reloaded", reloaded_count}, {"failures", failures}},
-                fmt::format("Reloaded {} of {} brains.", reloaded_count, brains.size()));
+                fmt::format("Reloaded {} of {} brains.", reloaded_count, brain_count));
   if (failures.empty()) {
     return {};
   }

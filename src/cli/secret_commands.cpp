@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "cli/brain_query.h"
 #include "cli/command.h"
 #include "cli/robot_query.h"
 #include "config/cluster_secret_file.h"
@@ -15,6 +16,7 @@ namespace {
 
 struct Rotation {
   const ClusterConfig& cluster;
+  const Json& joined_brains;
   ApiClient& client;
   bool accepts_lockout = false;
   ClusterSecrets secrets;
@@ -22,6 +24,11 @@ struct Rotation {
 
 // Changes rotation.secrets, and returns the operator's next step after the restarts.
 using RotationStep = Result<std::string> (*)(Rotation& rotation);
+
+bool has_loaded_secrets(const Json& status, const ClusterSecrets& secrets) {
+  return status.value("digests", Json::object()).value(std::string(kClusterSecretFileName), "") ==
+         compute_secrets_digest(secrets);
+}
 
 // Brains that are two steps apart can refuse each other's frames and grants.
 Result<> check_loaded_secrets(const Rotation& rotation) {
@@ -32,13 +39,19 @@ Result<> check_loaded_secrets(const Rotation& rotation) {
       return Error{fmt::format("brain {} cannot confirm its cluster.key: {}",
                                brains[index].id.value, statuses[index].error().message)};
     }
-    const Json digests = statuses[index]->value("digests", Json::object());
-    if (digests.value(std::string(kClusterSecretFileName), "") !=
-        compute_secrets_digest(rotation.secrets)) {
+    if (!has_loaded_secrets(*statuses[index], rotation.secrets)) {
       return Error{
           fmt::format("brain {} has not loaded this cluster.key; "
                       "distribute the file and restart the brain first",
                       brains[index].id.value)};
+    }
+  }
+  for (const Json& brain : rotation.joined_brains) {
+    if (!has_loaded_secrets(brain, rotation.secrets)) {
+      return Error{
+          fmt::format("the joined brain {} in zone={} has not loaded this cluster.key; distribute "
+                      "the file and replace the joined brains first",
+                      brain.at("id").dump(), brain.at("zone").dump())};
     }
   }
   return {};
@@ -133,7 +146,9 @@ Result<> run_rotation_step(const GlobalOptions& options, bool accepts_lockout, R
   RETURN_IF_ERROR(lock);
   const auto secrets = load_cluster_secrets(directory);
   RETURN_IF_ERROR(secrets);
-  Rotation rotation{config->cluster, *client, accepts_lockout, *secrets};
+  const auto joined_brains = query_joined_brains(options, *config);
+  RETURN_IF_ERROR(joined_brains);
+  Rotation rotation{config->cluster, *joined_brains, *client, accepts_lockout, *secrets};
   const Result<std::string> next_step = step(rotation);
   RETURN_IF_ERROR(next_step);
   RETURN_IF_ERROR(save_cluster_secrets(directory, rotation.secrets));

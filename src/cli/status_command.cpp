@@ -106,7 +106,7 @@ Json query_site(GlobalOptions options, const ConfigFile& config, Json row, const
   options.api_url = std::ranges::find_if(brains, [&](const Json& brain) {
                       return brain.at("id") == row.at("leader");
                     })->at("api");
-  options.timeout_s = std::min(options.timeout_s, 3.0);
+  options.timeout_s = std::min(options.timeout_s, kLeaderTimeoutS);
   auto client = ApiClient::create_client(options, config);
   const auto status =
       client ? client->get_json(get_site_path(row.at("site").get<std::string>()) +
@@ -205,7 +205,7 @@ void print_zones(const Json& sites) {
 Result<> run_status(const GlobalOptions& options) {
   const auto config = load_config(options);
   RETURN_IF_ERROR(config);
-  const auto brains = query_brains(options, *config);
+  const auto brains = query_all_brains(options, *config);
   RETURN_IF_ERROR(brains);
   std::vector<std::future<Json>> queries;
   for (const SiteConfig& site : config->cluster.sites) {

@@ -80,13 +80,8 @@ class BrainServer {
       });
     } else {
       watch_data_directory(read_brain_clock());
-      ledger_.set_query_handler([this](std::string_view request) {
-        if (!description_) {
-          description_ = describe_cluster(config_);
-        }
-        return answer_cluster_query(*description_, request);
-      });
     }
+    ledger_.set_query_handler(std::bind_front(&BrainServer::answer_query, this));
     log_event(LogLevel::kInfo, "started",
               {{"brain_id", options_.brain_id.value},
                {"version", FLEETBRAIN_VERSION},
@@ -151,11 +146,38 @@ class BrainServer {
     config_.file.cluster.joined_brain = brain;
     cluster_ = std::make_shared<const ClusterConfig>(config_.file.cluster);
     ledger_.update_config(cluster_, config_.file.server.peer_timeout);
+    ledger_.set_announced_details(describe_joined_process(config_));
     log_event(LogLevel::kInfo, "joined",
               {{"zone", brain.zone},
                {"pool", format_pool_name(brain.pool)},
                {"robot_address", format_endpoint(brain.robot_endpoint)},
                {"peer_address", format_endpoint(brain.peer_endpoint)}});
+  }
+
+  std::string answer_query(std::string_view bytes) {
+    proto::PeerQueryRequest request;
+    request.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
+    if (!source_.joined) {
+      if (!description_) {
+        description_ = describe_cluster(config_);
+      }
+      return answer_cluster_query(*description_, request);
+    }
+    if (request.has_conflicting_id() && request.conflicting_id() == options_.brain_id.value) {
+      stop_with_error("id_conflict",
+                      Error{fmt::format("another running brain has id={}; start this one without "
+                                        "--id, or with another",
+                                        options_.brain_id.value)});
+    }
+    return answer_cluster_query(source_.joined->description, request);
+  }
+
+  void stop_with_error(const char* event, Error error) {
+    log_event(LogLevel::kError, event, {{"error", error.message}});
+    exit_result_ = std::move(error);
+    if (!drain_->is_shutting_down()) {
+      drain_->start_shutdown(config_.file.server.drain_timeout);
+    }
   }
 
   void add_routes() {
@@ -199,7 +221,8 @@ class BrainServer {
             .has_failed_reload = reloader_.has_failed_reload(),
             .digests = config_.digests,
             .certificate_expiry_time = config_.certificate_expiry_time,
-            .available_disk_bytes = error ? 0 : space.available,
+            .available_disk_bytes =
+                source_.joined ? std::nullopt : std::optional(error ? 0 : space.available),
             .brain = chunks_->get_status(),
             .ledger = ledger_.get_node().get_status(),
             .http = http_.get_counters(),
@@ -264,11 +287,7 @@ class BrainServer {
       directory_timer_.schedule_by(now + kDirectoryPollPeriod);
       return;
     }
-    log_event(LogLevel::kError, "data_directory_replaced",
-              {{"error", exit_result_.error().message}});
-    if (!drain_->is_shutting_down()) {
-      drain_->start_shutdown(config_.file.server.drain_timeout);
-    }
+    stop_with_error("data_directory_replaced", exit_result_.error());
   }
 
   void wait_for_signal() {
@@ -290,6 +309,7 @@ class BrainServer {
     inherit_endpoints(*cluster_, config.file.cluster);
     config_ = std::move(config);
     description_.reset();
+    ledger_.set_announced_details(describe_joined_process(config_));
     names_ = NameRefresher(list_brain_names(config_.file.cluster));
     publish_config();
     return {};

@@ -1,6 +1,7 @@
 #include "server/cluster_join.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <thread>
 
@@ -17,7 +18,6 @@ namespace {
 constexpr Duration kQueryTimeout = 3s;
 constexpr Duration kJoinTimeout = 10s;
 constexpr Duration kJoinRetryInterval = 250ms;
-constexpr Duration kClusterPollInterval = 2s;
 constexpr std::uint16_t kDefaultPeerPort = 7401;  // That of `fleetbrain init`.
 
 // Above every listed id, and below 2^31, so that JSON and metrics consumers read it as any other.
@@ -82,6 +82,13 @@ Result<JoinedCluster> join_cluster(const std::filesystem::path& config_path,
   if (file->cluster.has_pool(pool)) {
     file->select_pool(pool);
   }
+  // Grants do not expire, and a joined brain stores no revocations.
+  if (options.brain_id && file->adapter.kind != PolicyKind::kSimulated) {
+    return Error{fmt::format(
+        "cannot join with --id {}: only the simulated policy allows it, because the brain would "
+        "honour an earlier brain's grants to revoked robots; omit --id",
+        options.brain_id->value)};
+  }
   const auto secrets = load_cluster_secrets(file->get_secrets_directory());
   RETURN_IF_ERROR(secrets);
   const auto server_count = static_cast<std::uint32_t>(file->adapter.openpi.joining_servers.size());
@@ -113,13 +120,24 @@ proto::ClusterDescription describe_cluster(const ServerConfig& config) {
       description.add_simulated_pools(pool);
     }
   }
-  description.set_digest(compute_text_digest(description.config_text() + config.tokens_text));
+  description.set_file_digest(config.file.digest);
+  description.set_digest(compute_text_digest(
+      fmt::format("{}\n{}", config.digests, description.config_text() + config.tokens_text)));
   return description;
 }
 
 std::string answer_cluster_query(const proto::ClusterDescription& description,
-                                 std::string_view request) {
-  return request == description.digest() ? std::string() : description.SerializeAsString();
+                                 const proto::PeerQueryRequest& request) {
+  return request.description_digest() == description.digest() ? std::string()
+                                                              : description.SerializeAsString();
+}
+
+proto::BrainAnnouncement describe_joined_process(const ServerConfig& config) {
+  proto::BrainAnnouncement announcement;
+  announcement.set_version(FLEETBRAIN_VERSION);
+  announcement.mutable_digests()->insert(config.digests.begin(), config.digests.end());
+  announcement.mutable_digests()->erase(std::string(kCertificateFileName));
+  return announcement;
 }
 
 ClusterPoller::ClusterPoller(EventLoop& loop, const ServerConfig& config,
@@ -138,8 +156,10 @@ void ClusterPoller::poll_brain() {
   if (endpoint == Endpoint{}) {
     return handle_result(endpoint, {});  // Its name has not resolved.
   }
+  proto::PeerQueryRequest request;
+  request.set_description_digest(config_.description_digest);
   query_peer(loop_, endpoint, cluster.joined_brain->id, config_.cluster_secrets,
-             config_.description_digest, kQueryTimeout,
+             request.SerializeAsString(), kQueryTimeout,
              [this, endpoint](const PeerQueryResult& result) { handle_result(endpoint, result); });
 }
 

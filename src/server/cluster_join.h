@@ -12,6 +12,8 @@
 // How a brain that no file lists gets the cluster's configuration from a listed one.
 namespace fleetbrain {
 
+inline constexpr Duration kClusterPollInterval = 2s;
+
 struct JoinOptions {
   std::vector<std::string> hosts;  // "HOST" or "HOST:PORT" of listed brains' peer addresses.
   std::optional<BrainId> brain_id;
@@ -31,9 +33,10 @@ Result<JoinedCluster> join_cluster(const std::filesystem::path& config_path,
 
 // For a listed brain: what it tells a joining one.
 proto::ClusterDescription describe_cluster(const ServerConfig& config);
-// `request` is the digest of the description that the other brain has.
 std::string answer_cluster_query(const proto::ClusterDescription& description,
-                                 std::string_view request);
+                                 const proto::PeerQueryRequest& request);
+// For a joined brain: the version and digests of its announcement.
+proto::BrainAnnouncement describe_joined_process(const ServerConfig& config);
 
 // Polls the listed brains for changes to the description. While none answers, nothing changes.
 class ClusterPoller {

@@ -4,6 +4,7 @@
 
 #include "ledger/replica/outbox.h"
 #include "server/absent_disk.h"
+#include "server/peer/peer_query.h"
 #include "server/server_status.h"
 #include "storage/pinned_directory.h"
 #include "storage/rocksdb_disk.h"
@@ -44,6 +45,7 @@ LedgerService::LedgerService(EventLoop& loop, const std::shared_ptr<const Cluste
       timer_(loop, [this](BrainTime) { schedule_timeout(); }),
       silence_timer_(loop, [this](BrainTime now) { report_silent_peers(now); }),
       probe_timer_(loop, [this](BrainTime now) { probe_members(now); }),
+      cluster_secrets_(cluster_secrets),
       records_(secrets_directory, data_directory),
       disk_(config->joined_brain ? std::make_unique<AbsentDisk>()
                                  : make_rocksdb_disk(data_directory,
@@ -60,6 +62,9 @@ LedgerService::LedgerService(EventLoop& loop, const std::shared_ptr<const Cluste
 
 void LedgerService::submit_request(BrainTime now, proto::LedgerRequest request, Duration timeout,
                                    LedgerCallback callback) {
+  if (request.load_report().has_announcement()) {
+    request.mutable_load_report()->mutable_announcement()->MergeFrom(announced_details_);
+  }
   if (request.has_load_report()) {
     callback = [this, site_id = SiteId{request.site_id()}, handle_response = std::move(callback)](
                    BrainTime time, proto::LedgerResponse response) {
@@ -220,7 +225,7 @@ void LedgerService::handle_peer_message(BrainId sender_id, std::string_view byte
   if (Endpoint endpoint{.port = static_cast<std::uint16_t>(message.peer_port())};
       message.peer_address().size() == endpoint.address.size()) {
     std::ranges::copy(message.peer_address(), endpoint.address.begin());
-    sender_.record_joined_peer(now, sender_id, endpoint);
+    record_joined_peer(now, sender_id, endpoint);
   }
   // A joined brain has no disk, so it must not take the role of a former member with its id.
   if (config_->joined_brain &&
@@ -237,6 +242,19 @@ void LedgerService::handle_peer_message(BrainId sender_id, std::string_view byte
   }
   node_.handle_peer_message(now, sender_id, std::move(message));
   schedule_timeout();
+}
+
+// Messages to `peer_id` reach the brain that had the id first, so the second one gets a query.
+void LedgerService::record_joined_peer(BrainTime now, BrainId peer_id, const Endpoint& endpoint) {
+  if (!sender_.record_joined_peer(now, peer_id, endpoint) &&
+      id_conflicts_.record_refusal(now, peer_id, endpoint)) {
+    fleetbrain::log_event(LogLevel::kWarning, "id_conflict",
+                          {{"peer_id", peer_id.value}, {"address", format_endpoint(endpoint)}});
+    proto::PeerQueryRequest request;
+    request.set_conflicting_id(peer_id.value);
+    query_peer(loop_, endpoint, brain_id_, cluster_secrets_, request.SerializeAsString(),
+               IdConflictDetector::kMinConflictDuration, [](const PeerQueryResult&) {});
+  }
 }
 
 // A connection without progress for its timeout is replaced, so its message will not arrive.

@@ -10,6 +10,7 @@
 #include "ledger/recovery/record_directories.h"
 #include "ledger/recovery/site_records.h"
 #include "ledger/replica/ledger_node.h"
+#include "server/peer/id_conflict_detector.h"
 #include "server/peer/peer_link_monitor.h"
 #include "server/peer/peer_receiver.h"
 #include "server/peer/peer_sender.h"
@@ -41,6 +42,10 @@ class LedgerService final : public LedgerClient, private LedgerEnvironment {
   void announce_robot_endpoint(const Endpoint& endpoint);
   // The last address that `brain_id`, which may be this brain, has announced, or an empty string.
   [[nodiscard]] std::string_view get_robot_listen_address(BrainId brain_id) const;
+  // `details` is merged into the announcement of each later load report that has one.
+  void set_announced_details(proto::BrainAnnouncement details) {
+    announced_details_ = std::move(details);
+  }
   void set_query_handler(PeerReceiver::QueryHandler handler) {
     receiver_.set_query_handler(std::move(handler));
   }
@@ -77,6 +82,7 @@ class LedgerService final : public LedgerClient, private LedgerEnvironment {
   Result<Part> load_records(SiteId site_id, Part SiteRecords::*part);
   void save_reported_revocations(SiteId site_id, const proto::LoadReportReply& reply);
   void handle_peer_message(BrainId sender_id, std::string_view bytes);
+  void record_joined_peer(BrainTime now, BrainId peer_id, const Endpoint& endpoint);
   void report_silent_peers(BrainTime now);
   [[nodiscard]] std::set<BrainId> list_other_members() const;
   void probe_members(BrainTime now);
@@ -94,6 +100,9 @@ class LedgerService final : public LedgerClient, private LedgerEnvironment {
   LoopTimer silence_timer_;
   LoopTimer probe_timer_;
   PeerLinkMonitor links_;
+  ClusterSecrets cluster_secrets_;
+  IdConflictDetector id_conflicts_;
+  proto::BrainAnnouncement announced_details_;
   std::map<BrainId, std::string> robot_listen_addresses_;
   std::set<BrainId> transit_peer_ids_;  // Those with a large message since they were last silent.
   PromptHandler handle_prompt_ = [](const proto::LedgerResponse&) {};

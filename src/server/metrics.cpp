@@ -281,8 +281,10 @@ void add_process_metrics(const ServerStatus& status, MetricList& list) {
                     "When the loaded tls.crt expires.",
                     status.certificate_expiry_time->time_since_epoch().count());
   }
-  list.add_metric("fleetbrain_data_available_bytes", "Free space of the data directory.",
-                  status.available_disk_bytes);
+  if (status.available_disk_bytes) {
+    list.add_metric("fleetbrain_data_available_bytes", "Free space of the data directory.",
+                    *status.available_disk_bytes);
+  }
   timespec cpu_time{};
   clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &cpu_time);
   list.add_metric("process_cpu_seconds_total", "User and system CPU time.",

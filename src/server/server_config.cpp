@@ -116,6 +116,10 @@ Result<ServerConfig> add_server_secrets(Result<ConfigFile> file, const ConfigSou
   config.description_digest = source.joined ? source.joined->description.digest() : "";
   config.tokens = TokenSet(*tokens);
   config.digests = compute_file_digests(config.file, &*tokens);
+  if (source.joined) {
+    // Its own file may have only [policy], so it states the listed brains' file that it follows.
+    config.digests["fleetbrain.toml"] = source.joined->description.file_digest();
+  }
   config.digests.emplace(kClusterSecretFileName, compute_secrets_digest(*cluster_secrets));
   // A brain on a loopback address needs no certificate.
   if (const auto time =

@@ -23,7 +23,7 @@ struct ServerStatus {
   bool has_failed_reload = false;
   FileDigests digests;
   std::optional<std::chrono::sys_seconds> certificate_expiry_time;
-  std::uintmax_t available_disk_bytes = 0;
+  std::optional<std::uintmax_t> available_disk_bytes;  // A joined brain has no data directory.
   BrainStatus brain;
   LedgerStatus ledger;
   HttpCounters http;

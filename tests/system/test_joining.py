@@ -1,6 +1,7 @@
 """Brains that no file lists join a running cluster, serve its arms, and leave."""
 
 import json
+import re
 import shutil
 import signal
 import subprocess
@@ -16,6 +17,13 @@ from local_cluster import (BINARY_DIRECTORY, TIMEOUT_S, LocalCluster, run_fleetb
                            start_process, wait_until)
 
 Process = subprocess.Popen[bytes]
+PYTHON_POLICY = """
+[policy]
+kind = "python"
+
+[policy.python]
+command = ["python3", "policy.py"]
+"""
 JOINT_TABLE = """
 [[policy.joints]]
 name = "elbow"
@@ -122,6 +130,63 @@ def test_new_leader_learns_of_a_joined_brain(
     wait_until(lambda: [brain["id"] for brain in list_joined_brains(cluster)] == [brain_id])
 
 
+def test_commands_include_joined_brains(
+        cluster: LocalCluster, join_brain: Callable[..., Process]) -> None:
+    join_brain(cluster, "joined", "--zone", "cloud", "--listen-api", cluster.get_api_address(3))
+    wait_until(lambda: cluster.run_json_command("status")["brains"]["ready"] == 4)
+    listed, *_, joined = cluster.run_json_command("brain", "list")
+    assert (joined["joined"], joined["zone"], joined["version"]) == (
+        True, "cloud", listed["version"])
+    assert not listed["joined"]
+
+    cluster.edit_config("\nrate_hz = 10 ", "\nrate_hz = 9 ")
+    assert "Reloaded 4 of 4 brains" in cluster.run_command("config", "reload").stdout
+    listed_metrics, joined_metrics = (
+        cluster.send_request("GET", "/metrics", brain_id=brain_id).text for brain_id in (0, 3))
+    # Otherwise the alerts FleetbrainConfigMismatch and FleetbrainDiskAlmostFull would fire.
+    digest_lines = re.findall(r"(?m)^fleetbrain_config_digest.*$", joined_metrics)
+    assert digest_lines and set(digest_lines) <= set(listed_metrics.splitlines())
+    assert "fleetbrain_data_available_bytes" not in joined_metrics
+
+    (cluster.directory / "joined/fleetbrain.toml").write_text("not toml")
+    cluster.edit_config("\nrate_hz = 9 ", "\nrate_hz = 8 ")
+    output = cluster.run_command("config", "reload", expected_status=1).stdout
+    assert "Reloaded 3 of 4 brains" in output and str(joined["id"]) in output
+
+
+def test_rotation_waits_for_running_joined_brains_only(
+        cluster: LocalCluster, join_brain: Callable[..., Process]) -> None:
+    outdated = join_brain(cluster, "outdated")
+    wait_until(lambda: list_joined_brains(cluster))
+    cluster.run_command("secret", "add")
+    cluster.stop_brains()
+    cluster.start_brains()
+    outdated_id = wait_until(lambda: list_joined_brains(cluster))[0]["id"]
+    assert f"the joined brain {outdated_id} " in cluster.run_command(
+        "secret", "activate", expected_status=1).stderr
+
+    outdated.kill()
+    join_brain(cluster, "current")
+    wait_until(lambda: [brain["id"] != outdated_id for brain in list_joined_brains(cluster)]
+               == [True])
+    cluster.run_command("secret", "activate")
+
+
+def test_second_brain_with_an_id_exits(
+        cluster: LocalCluster, join_brain: Callable[..., Process]) -> None:
+    first = join_brain(cluster, "first", "--id", 77, "--zone", "first")
+    wait_until(lambda: list_joined_brains(cluster))
+    second = join_brain(cluster, "second", "--id", 77, "--zone", "second")
+    assert second.wait(TIMEOUT_S) == 1
+    assert "another running brain has id=77" in (cluster.directory / "second.log").read_text()
+    assert first.poll() is None
+
+    first.kill()
+    join_brain(cluster, "successor", "--id", 77, "--zone", "successor")
+    wait_until(lambda: [(brain["zone"], brain["state"]) for brain in list_joined_brains(cluster)]
+               == [("successor", "serving")])
+
+
 def test_refusal_names_its_cause(cluster: LocalCluster) -> None:
     def get_refusal(config_path: Path, *options: object) -> str:
         return run_fleetbrain(*list_join_arguments(cluster, config_path), *options,
@@ -134,6 +199,8 @@ def test_refusal_names_its_cause(cluster: LocalCluster) -> None:
         create_joining_host(cluster, "other_joints", JOINT_TABLE))
     config_path = create_joining_host(cluster, "valid")
     assert "id=1: a [[brains]] table has it" in get_refusal(config_path, "--id", 1)
+    assert "cannot join with --id 77" in get_refusal(
+        create_joining_host(cluster, "real_policy", PYTHON_POLICY + JOINT_TABLE), "--id", 77)
     assert "expected a name" in get_refusal(config_path, "--zone", "a b")
     assert "other machines cannot connect" in get_refusal(
         config_path, "--robot-address", "0.0.0.0:7400")

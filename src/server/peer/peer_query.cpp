@@ -82,7 +82,7 @@ class PeerQuery : public std::enable_shared_from_this<PeerQuery> {
     const auto header = parse_peer_header(buffer_);
     if (!header || buffer_.size() != kPeerHeaderBytes + header->body_size) {
       return finish_query(Status::kUnanswered,
-                          "it closed the connection; only a listed brain of release 0.5.0 or "
+                          "it closed the connection; only a brain of release 0.5.0 or "
                           "later accepts a joining one");
     }
     if (header->type == PeerFrameType::kRefusal) {

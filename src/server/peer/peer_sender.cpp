@@ -69,12 +69,14 @@ void PeerSender::update_config(std::shared_ptr<const ClusterConfig> config, Dura
   }
 }
 
-void PeerSender::record_joined_peer(BrainTime now, BrainId peer_id, const Endpoint& endpoint) {
-  directory_.record_announcement(now, {.id = peer_id, .peer_endpoint = endpoint});
+bool PeerSender::record_joined_peer(BrainTime now, BrainId peer_id, const Endpoint& endpoint) {
+  const bool is_accepted =
+      directory_.record_announcement(now, {.id = peer_id, .peer_endpoint = endpoint});
   if (const auto entry = peers_.find(peer_id); entry != peers_.end()) {
     close_stale_connection(entry->second);
   }
   sweep_timer_.schedule_by(now + kPeerSweepInterval);
+  return is_accepted;
 }
 
 void PeerSender::close_stale_connection(Peer& peer) {

@@ -34,8 +34,9 @@ class PeerSender {
   // A connection is replaced if its handshake or an acknowledgement takes more than `timeout`.
   void update_config(std::shared_ptr<const ClusterConfig> config, Duration timeout);
   // Lets messages reach a brain that no file lists, until BrainDirectory::kEntryLifetime after the
-  // last call. Its connection and all other state are then discarded.
-  void record_joined_peer(BrainTime now, BrainId peer_id, const Endpoint& endpoint);
+  // last call. Its connection and all other state are then discarded. Returns false if another
+  // brain is using `peer_id`.
+  bool record_joined_peer(BrainTime now, BrainId peer_id, const Endpoint& endpoint);
   [[nodiscard]] std::size_t get_peer_count() const { return peers_.size(); }
   // Writes at once if the connection is idle, so that the peer works while the caller does.
   // Messages that queue behind a write share a frame and a system call.

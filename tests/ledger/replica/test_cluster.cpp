@@ -269,7 +269,7 @@ proto::LedgerResponse TestCluster::call_ledger(std::uint32_t index, proto::Ledge
 }
 
 bool TestCluster::is_running(std::uint32_t index) const {
-  return brains_.at(index)->node != nullptr;
+  return index < brains_.size() && brains_[index]->node != nullptr;
 }
 
 LedgerNode& TestCluster::get_node(std::uint32_t index) { return *brains_.at(index)->node; }

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "server/peer/id_conflict_detector.h"
 #include "server/peer/peer_query.h"
 #include "server/peer/peer_receiver.h"
 #include "server/peer/peer_sender.h"
@@ -83,6 +84,23 @@ TEST_F(PeerTransportTest, JoinedPeersAreReachedAndThenForgotten) {
   ASSERT_TRUE(wait_until([&] { return !messages.empty() && sender.get_peer_count() == 1; }));
   EXPECT_THAT(messages, testing::ElementsAre("reply"));
   EXPECT_EQ(sender.get_counters().connection_failure_count, 0);
+}
+
+TEST(IdConflictDetectorTest, ReportsOnlyRefusalsThatOutlastTheReservation) {
+  IdConflictDetector detector;
+  BrainTime now{100s};
+  const auto count_conflicts = [&](Duration duration, std::uint16_t port) {
+    int count = 0;
+    for (const BrainTime end_time = now + duration; now < end_time; now += 250ms) {
+      count += detector.record_refusal(now, kSenderId, {.port = port}) ? 1 : 0;
+    }
+    return count;
+  };
+  for (int restart_count = 0; restart_count < 5; ++restart_count, now += 2s) {
+    EXPECT_EQ(count_conflicts(BrainDirectory::kIdReservation, 1), 0);
+  }
+  EXPECT_EQ(count_conflicts(6s, 1), 2);
+  EXPECT_EQ(count_conflicts(BrainDirectory::kIdReservation, 2), 0);
 }
 
 TEST_F(PeerTransportTest, QueryIsAnsweredOnlyWithTheSecret) {
