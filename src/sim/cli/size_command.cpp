@@ -44,8 +44,8 @@ Result<ExitStatus> run_size_command(const SizeArguments& arguments) {
   RETURN_IF_ERROR(create_output_directory(arguments.output_directory));
   for (const Expectation& expectation : scenario->expectations) {
     if (requires_high_load(expectation)) {
-      std::cout << "ignored: min_" << expectation.report_key
-                << ", which spare capacity would miss\n";
+      std::cout << (expectation.is_maximum ? "ignored: max_" : "ignored: min_")
+                << expectation.report_key << ", which spare capacity would miss\n";
     }
   }
   const auto searches = size_scenario(*scenario, [&](std::string_view quantity, std::uint32_t value,

@@ -45,9 +45,9 @@ std::string render_size_json(const std::vector<SizeSearch>& searches) {
       }
       trials.push_back(std::move(trial));
     }
-    root[std::string(search.quantity)] = {{"result", search.result ? Json(*search.result) : Json()},
-                                          {"is_at_bound", search.is_at_bound},
-                                          {"trials", std::move(trials)}};
+    root[search.quantity] = {{"result", search.result ? Json(*search.result) : Json()},
+                             {"is_at_bound", search.is_at_bound},
+                             {"trials", std::move(trials)}};
   }
   return root.dump(2) + '\n';
 }

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -13,7 +14,8 @@
 namespace fleetbrain::sim {
 
 struct SizeSearch {
-  std::string_view quantity;                // "brains" or "robots_per_access_point".
+  // "robots_per_access_point", "brains", "zones.NAME.brains" or "zones.NAME.max_brains".
+  std::string quantity;
   std::map<std::uint32_t, Report> reports;  // By the quantity's value.
   // The fewest brains, or the most robots, that passed. Absent if no value did.
   std::optional<std::uint32_t> result;
@@ -28,8 +30,9 @@ using SizeTrial = std::function<Result<Report>(std::string_view quantity, std::u
 // Whether spare capacity makes a run miss this limit. size_scenario ignores such limits.
 bool requires_high_load(const Expectation& expectation);
 
-// Searches for the robots per access point if the airtime is limited, and then for the brains. Each
-// search is a bisection, and so assumes that more capacity never makes a run fail.
+// Searches for the robots per access point if the airtime is limited, and then for the brains of
+// each zone, the home zones first. Each search is a bisection, and so assumes that more capacity
+// never makes a run fail.
 Result<std::vector<SizeSearch>> size_scenario(Scenario scenario, const SizeTrial& run_trial);
 
 }  // namespace fleetbrain::sim

@@ -50,6 +50,34 @@ TEST_F(SizeSearchTest, SizesTheAccessPointsBeforeTheBrains) {
   EXPECT_EQ(search_size(25, 777), "robots_per_access_point = 777\nbrains = 24\n");
 }
 
+TEST(ZoneSizeSearchTest, HomeZonesGetOnlyWhatTheCloudCannotDo) {
+  const Result<Scenario> scenario = parse_scenario(R"(
+brains = {replicas = 3}
+zones = [{name = "region", brains = 2, is_ephemeral = true, max_brains = 4},
+         {name = "north_edge", brains = 3}, {name = "south_edge", brains = 30}]
+sites = [{name = "north", robots = 600, home_zone = "north_edge"},
+         {name = "south", robots = 300, home_zone = "south_edge"}]
+expect = {max_fallback_ppm = 25, max_mean_worker_count = 1})",
+                                                   "s");
+  ASSERT_TRUE(scenario);
+  // A brain carries 30 robots, or 60 in an outage of the WAN.
+  const auto searches =
+      size_scenario(*scenario, [](std::string_view, std::uint32_t, const Scenario& trial) {
+        EXPECT_TRUE(parse_scenario(render_scenario(trial), "trial"));
+        EXPECT_EQ(trial.expectations.size(), 1);
+        const std::uint32_t north_count = trial.zones[1].brain_count;
+        const std::uint32_t south_count = trial.zones[2].brain_count;
+        const bool is_met = north_count >= 10 && south_count >= 5 &&
+                            north_count + south_count + trial.zones[0].max_brain_count >= 30;
+        return Report{
+            .expectations = {{.expectation = trial.expectations[0], .value = 0, .is_met = is_met}}};
+      });
+  ASSERT_TRUE(searches);
+  EXPECT_EQ(render_size_summary(*searches),
+            "zones.north_edge.brains = 10\nzones.south_edge.brains = 5\n"
+            "zones.region.max_brains = 15\n");
+}
+
 TEST_F(SizeSearchTest, NeedsALimitThatCapacityHelpsToMeet) {
   scenario.expectations.erase(scenario.expectations.begin());
   EXPECT_THAT(search_size(25), testing::HasSubstr("no [expect] limit"));
