@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "policy/simulated/input_effect.h"
+#include "policy/simulated/simulated_state.h"
 #include "policy/simulated/toy_planner.h"
 
 namespace fleetbrain {
@@ -15,6 +16,7 @@ SimulatedBatch simulate_batch(std::span<const PolicyInput> inputs, std::span<Pol
   for (std::size_t index = 0; index < inputs.size() && batch.result; ++index) {
     const PolicyInput& input = inputs[index];
     toy_arm::plan_chunk(input, chunks[index]);
+    simulate_state(input, chunks[index]);
     const std::optional<InputEffect> effect = find_input_effect(input.get_tensors());
     if (!effect) {
       continue;

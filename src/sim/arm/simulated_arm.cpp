@@ -1,9 +1,13 @@
 #include "sim/arm/simulated_arm.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
 
+#include "policy/simulated/simulated_state.h"
 #include "protocol/conversion.h"
+#include "protocol/refusal.h"
 #include "sim/arm/message_recorder.h"
 #include "sim/scenario/task_zones.h"
 #include "support/common/check.h"
@@ -71,6 +75,9 @@ SimulatedArm::SimulatedArm(const ArmContext& context, std::uint32_t robot,
 void SimulatedArm::power_on(Duration now, std::string_view journal, const RobotClock& clock) {
   CHECK(!core_);
   clock_ = clock;
+  if (context_.scenario.policy.state_bytes > 0) {
+    state_monitor_ = std::make_unique<StateMonitor>();
+  }
   core_.emplace(options_, credentials_, journal, context_.secure_random,
                 static_cast<RobotEnvironment&>(*this));
   last_tick_time_ = now;
@@ -116,6 +123,12 @@ bool SimulatedArm::run_tick(Duration scheduled_time, Duration now) {
     cell_.set_gripper_command(output.command.positions[toy_arm::kGripper]);
   }
   measure_motion(now, output);
+  if (const auto problem =
+          state_monitor_ ? state_monitor_->check_tick(robot_time, output) : std::nullopt) {
+    context_.history.record_event(ViolationEvent{
+        now, "P2",
+        fmt::format("site={} robot={}: {}", location_.site, location_.robot_id, *problem)});
+  }
   pick_state_ = output.pick_state;
   has_session_update_ = false;
   unadopted_epoch_ = output.epoch < unadopted_epoch_ ? unadopted_epoch_ : Epoch{};
@@ -220,6 +233,11 @@ Result<> SimulatedArm::capture_observation(
   thread_local Tensor scene_tensor;
   toy_arm::encode_scene(cell_.get_scene(), scene_tensor);
   encode_tensor(scene_tensor, *tensors.Add());
+  if (state_monitor_) {
+    proto::Tensor& state_bytes = *tensors.Add();
+    state_bytes.mutable_name()->assign(kStateBytesTensorName);
+    state_bytes.set_data(std::to_string(context_.scenario.policy.state_bytes));
+  }
   if (const std::optional<InputEffect> input_effect = get_input_effect()) {
     proto::Tensor& effect = *tensors.Add();
     effect.mutable_name()->assign(kInputEffectTensorName);
@@ -257,6 +275,9 @@ void SimulatedArm::observe_chunk_timing(RobotTime now, PlanSequence sequence,
 void SimulatedArm::observe_downlink(RobotTime now, const Endpoint& /*source*/,
                                     const proto::DownlinkMessage& message) {
   has_session_update_ |= message.has_sync_reply();
+  if (state_monitor_ && is_input_fault(message.go_local().reason())) {
+    state_monitor_->handle_input_fault();
+  }
   if (message.sync_reply().has_assignment()) {
     environment_.observe_assignment(message.sync_reply().assignment().key().task_id());
   }

@@ -8,6 +8,7 @@
 #include "robot/robot_core.h"
 #include "sim/arm/motion_monitor.h"
 #include "sim/arm/robot_clock.h"
+#include "sim/arm/state_monitor.h"
 #include "sim/arm/video_model.h"
 #include "sim/arm/work_cell.h"
 #include "sim/history/tick_recorder.h"
@@ -142,6 +143,7 @@ class SimulatedArm final : private RobotEnvironment {
   TickRecorder tick_recorder_;
   TrafficEvent traffic_;
   MotionMonitor motion_monitor_;
+  std::unique_ptr<StateMonitor> state_monitor_;  // Only with policy.state_bytes.
   Random random_;
   WorkCell cell_;
 

@@ -57,6 +57,7 @@ struct PolicySettings {
   SimulatedPolicyConfig delay;
   std::uint32_t max_batch = 8;
   IdleMode idle_mode = IdleMode::kRun;
+  std::uint32_t state_bytes = 0;
 };
 
 enum class Codec : std::uint8_t { kJpeg, kVideo };

@@ -3,6 +3,7 @@
 #include <string_view>
 #include <vector>
 
+#include "fleetbrain/policy_outputs.h"
 #include "sim/scenario/phy_rate.h"
 #include "sim/scenario/zones.h"
 
@@ -98,6 +99,7 @@ void visit_keys(Keys& keys, PolicySettings& policy) {
   keys.visit_number("stall_probability", policy.delay.stall_probability, 0, 1);
   keys.visit_number("stall_ms", policy.delay.stall, 0, 60'000);
   keys.visit_keyword("idle", policy.idle_mode, kIdleModeNames);
+  keys.visit_number("state_bytes", policy.state_bytes, 0, kMaxPolicyStateBytes);
 }
 
 template <typename Keys>

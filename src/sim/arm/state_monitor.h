@@ -1,0 +1,31 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string>
+
+#include "fleetbrain/robot_types.h"
+
+namespace fleetbrain::sim {
+
+// Checks one boot's outputs, and the states that they describe; see simulated_state.h.
+class StateMonitor {
+ public:
+  // Returns the description of a violation, at most once for each chunk.
+  std::optional<std::string> check_tick(RobotTime now, const TickOutput& output);
+  // The robot may discard its state after the policy has refused its input.
+  void handle_input_fault() { started_chunks_.clear(); }
+
+ private:
+  struct StartedChunk {
+    RobotTime time;
+    PlanSequence sequence;
+  };
+
+  std::deque<StartedChunk> started_chunks_;  // Of the open attempt.
+  float attempt_token_ = 0;
+  PlanSequence checked_sequence_;
+  PlanSequence reported_sequence_;
+};
+
+}  // namespace fleetbrain::sim

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "sim/fuzz/scenario_draft.h"
+
+namespace fleetbrain::sim {
+
+// Gives the policy outputs and a state.
+void draw_policy_state(ScenarioDraft& draft);
+
+}  // namespace fleetbrain::sim
