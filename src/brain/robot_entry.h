@@ -90,6 +90,7 @@ struct RobotTiming {
   BrainTime finish_time = BrainTime::min();  // Of its newest computation, or a prediction.
   BrainTime ready_time;                      // The earliest start of its next computation.
   int invitation_count = 0;                  // Since its newest request.
+  Duration phase_error{};                    // See compute_phase_errors.
   // Means over its recent requests.
   Duration uplink_jitter{};
   Duration reassembly_time{};

@@ -207,6 +207,7 @@ bool BatchDispatcher::select_batch(BrainTime now) {
   const CostModel& cost_model = state_.workers.get_cost_model();
   const std::size_t max_size = state_.planner.get_size_limit();
   const std::optional<std::size_t> overtaken_layout = find_overtaken_layout(now);
+  const std::size_t chosen_size = state_.planner.choose_batch_size(now);
   std::size_t layout_hash = 0;
   std::size_t batch_bytes = 0;
   BrainTime deadline = BrainTime::max();
@@ -215,7 +216,8 @@ bool BatchDispatcher::select_batch(BrainTime now) {
   for (const bool is_critical_pass : {true, false}) {
     for (const auto& [order_time, request] : state_.queue.get_entries()) {
       const BrainTime finish_time = now + cost_model.predict_likely_time(batch_robots_.size() + 1);
-      if (batch_robots_.size() == max_size || (is_critical_pass && order_time > critical_time) ||
+      if (batch_robots_.size() >= (is_critical_pass ? max_size : chosen_size) ||
+          (is_critical_pass && order_time > critical_time) ||
           batch_bytes + request.decoded_bytes > state_.max_batch_bytes ||
           (finish_time > deadline && state_.queue.get_entries().size() <= max_size)) {
         break;

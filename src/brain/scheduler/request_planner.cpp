@@ -1,5 +1,6 @@
 #include "brain/scheduler/request_planner.h"
 
+#include "brain/scheduler/phase_spreading.h"
 #include "protocol/recovery_limit.h"
 
 namespace fleetbrain {
@@ -21,7 +22,14 @@ constexpr double kHoldDeviationCount = 3;
 // The same for the time that requests are invited to, so that a worker rarely waits for them.
 constexpr double kEarlyDeviationCount = -1;
 // Of the batch interval. Workers that start small batches together leave a long gap after them.
-constexpr double kStaggerFraction = 0.8;
+// With several workers the fraction rises to 1 with their utilization.
+constexpr double kMinStaggerFraction = 0.8;
+// Of the batch interval: the time by which further requests may lengthen a planned batch. Beyond
+// it, they delay the other requests by more than they would wait for the next worker.
+constexpr double kBatchExtensionFraction = 0.25;
+// The fraction of a phase error that one request corrects, and its bound as a fraction of a period.
+constexpr double kPhaseGain = 0.5;
+constexpr double kMaxPhaseStepFraction = 0.1;
 // Of an excess hold time. At the nominal rate and without a backlog, the rest would
 // cost rate and shorten no queue.
 constexpr double kNominalPostponedFraction = 0.4;
@@ -37,26 +45,36 @@ void RequestPlanner::update_plan(BrainTime now) {
   const auto worker_count =
       static_cast<std::int64_t>(std::max<std::size_t>(workers_.count_usable_workers(now), 1));
   const double demand_hz = compute_demand_hz(robots, admission_.get_rates());
-  const auto keeps_up = [&](std::size_t size) {
-    return demand_hz * to_seconds(cost_model.predict_time(size) / worker_count) <=
-           kTargetUtilization * static_cast<double>(size);
+  // 1 if batches of `size` need kTargetUtilization of the workers' time.
+  const auto compute_load = [&](std::size_t size) {
+    return demand_hz * to_seconds(cost_model.predict_time(size) / worker_count) /
+           (kTargetUtilization * static_cast<double>(size));
   };
   const std::size_t max_size = workers_.get_max_batch_size();
-  for (batch_size_ = 1; batch_size_ < max_size && !keeps_up(batch_size_);) {
+  for (batch_size_ = 1; batch_size_ < max_size && compute_load(batch_size_) > 1;) {
     ++batch_size_;
   }
   // After a backlog, larger batches would persist, because their robots return together.
   const bool is_limited =
-      cost_model.has_samples() && keeps_up(batch_size_) &&
+      cost_model.has_samples() && compute_load(batch_size_) <= 1 &&
       std::ranges::any_of(robots, &RobotDemand::is_working, &RobotService::demand);
   size_limit_ = is_limited ? std::max(batch_size_, workers_.find_batch_size(from_seconds(
                                                        1 / admission_.get_rates().active_hz)))
                            : SIZE_MAX;
   batch_time_ = cost_model.predict_time(batch_size_);
   batch_interval_ = batch_time_ / worker_count;
+  const Duration extended_time =
+      batch_time_ + scale_duration(batch_interval_, kBatchExtensionFraction);
+  for (extended_size_ = batch_size_;
+       extended_size_ < max_size && cost_model.predict_time(extended_size_ + 1) <= extended_time;) {
+    ++extended_size_;
+  }
   const std::int64_t computed_count = std::ranges::count(
       robots, false, [](const RobotService* robot) { return robot->demand.is_held; });
   wait_time_ = computed_count > worker_count ? batch_interval_ : 0ns;
+  stagger_time_ = scale_duration(
+      std::min(wait_time_, cost_model.predict_time(1)),
+      std::clamp(worker_count > 1 ? compute_load(batch_size_) : 0, kMinStaggerFraction, 1.0));
   likely_batch_time_ = cost_model.predict_likely_time(batch_size_ + 1) + kTimerSlack;
   late_batch_time_ = cost_model.predict_upper_time(batch_size_, kHoldDeviationCount);
   const Duration spare_coverage =
@@ -77,6 +95,47 @@ void RequestPlanner::update_plan(BrainTime now) {
       planned_hold_time_ + (computed_count == worker_count ? batch_interval_ : 0ns);
   next_invitation_time_ =
       is_inviting_ ? std::min(next_invitation_time_, now + 3 * batch_interval_) : BrainTime::max();
+  const RequestRates rates = get_nominal_rates(admission_.get_control());
+  spread_phases(now, rates.active_hz);
+  if (rates.idle_hz != rates.active_hz) {
+    spread_phases(now, rates.idle_hz);
+  }
+}
+
+// Lower rates change with each plan, and so have no phases. A robot with short coverage cannot
+// afford a later request.
+void RequestPlanner::spread_phases(BrainTime now, double rate_hz) {
+  candidates_.clear();
+  for (RobotService* robot : admission_.get_served_robots()) {
+    if (admission_.get_rates().get_demand_hz(*robot) == rate_hz &&
+        robot->timing.due_time != BrainTime::min() &&
+        robot->timing.due_time + get_reserved_time() < robot->timing.coverage_deadline) {
+      candidates_.push_back(robot);
+    }
+  }
+  compute_phase_errors(now, candidates_, from_seconds(1 / rate_hz));
+}
+
+// One large batch would leave small ones to the other workers, whose low throughput then makes the
+// next large one. So the workers share a backlog, with a share left for the next round.
+// Once a coverage is short, throughput matters more.
+std::size_t RequestPlanner::choose_batch_size(BrainTime now) const {
+  const RequestQueue::Entries& entries = queue_.get_entries();
+  const std::size_t worker_count = workers_.get_worker_count();
+  if (is_inviting_ || worker_count == 1 || entries.size() <= extended_size_) {
+    return get_size_limit();
+  }
+  const std::size_t size = extended_size_ + (entries.size() - extended_size_) / (worker_count + 1);
+  const auto has_short_coverage = [&](const auto& entry) {
+    return entry.second.context.get_coverage_deadline() < now + get_reserved_time();
+  };
+  return size >= get_size_limit() || std::ranges::any_of(entries, has_short_coverage)
+             ? get_size_limit()
+             : size;
+}
+
+Duration RequestPlanner::get_reserved_time() const {
+  return scale_duration(planned_hold_time_, kReservedHoldCount);
 }
 
 Duration RequestPlanner::get_nominal_period(const RobotService& robot) const {
@@ -126,14 +185,12 @@ bool RequestPlanner::needs_invitation(const RobotService& robot) const {
 }
 
 BrainTime RequestPlanner::get_order_time(BrainTime time, const RobotService& robot) const {
-  const BrainTime urgent_time =
-      robot.timing.coverage_deadline - scale_duration(planned_hold_time_, kReservedHoldCount);
+  const BrainTime urgent_time = robot.timing.coverage_deadline - get_reserved_time();
   return std::min(urgent_time, time + (robot.demand.is_active ? 0ns : batch_interval_));
 }
 
 BrainTime RequestPlanner::get_critical_order_time(BrainTime now) const {
-  return now + batch_interval_ + late_batch_time_ -
-         scale_duration(planned_hold_time_, kReservedHoldCount);
+  return now + batch_interval_ + late_batch_time_ - get_reserved_time();
 }
 
 BrainTime RequestPlanner::record_request(const RequestContext& request, RobotService& robot) {
@@ -178,13 +235,15 @@ void RequestPlanner::record_dispatch(BrainTime now, const RequestContext& reques
     const bool is_spread = admission_.is_rate_nominal(robot.demand) &&
                            queue_.get_entries().size() < workers_.get_max_batch_size();
     timing.due_time += scale_duration(excess, is_spread ? kNominalPostponedFraction : 1);
+    const Duration max_step = scale_duration(get_period(robot), kMaxPhaseStepFraction);
+    timing.due_time +=
+        std::clamp(scale_duration(timing.phase_error, kPhaseGain), -max_step, max_step);
   }
+  timing.phase_error = 0ns;
 }
 
 void RequestPlanner::record_batch_start(BrainTime now) {
-  staggered_start_time_ =
-      now + scale_duration(std::min(wait_time_, workers_.get_cost_model().predict_time(1)),
-                           kStaggerFraction);
+  staggered_start_time_ = now + stagger_time_;
   // A batch long before the invited one does not replace it.
   if (is_inviting_ &&
       (now + batch_interval_ / 2 >= invited_batch_time_ || awaited_robots_.empty())) {

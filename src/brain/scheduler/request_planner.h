@@ -44,6 +44,8 @@ class RequestPlanner {
   [[nodiscard]] std::size_t get_size_limit() const {
     return std::min(size_limit_, workers_.get_max_batch_size());
   }
+  // The most requests that the next batch takes from the queue.
+  [[nodiscard]] std::size_t choose_batch_size(BrainTime now) const;
   // Until this time, an idle worker waits for more requests.
   [[nodiscard]] BrainTime get_batch_start_time() const;
   [[nodiscard]] BrainTime get_next_deadline() const { return next_invitation_time_; }
@@ -60,6 +62,8 @@ class RequestPlanner {
   [[nodiscard]] Duration predict_hold_time(const RobotService& robot) const;
 
  private:
+  // A coverage that leaves less is short.
+  [[nodiscard]] Duration get_reserved_time() const;
   [[nodiscard]] Duration get_nominal_period(const RobotService& robot) const;
   // The longest period at which each of the robot's chunks starts before the previous one expires.
   [[nodiscard]] Duration get_covering_period(const RobotService& robot) const;
@@ -72,18 +76,22 @@ class RequestPlanner {
   [[nodiscard]] bool needs_invitation(const RobotService& robot) const;
   // `time` is the arrival of the request.
   [[nodiscard]] BrainTime get_order_time(BrainTime time, const RobotService& robot) const;
+  // For the robots that send at `rate_hz`.
+  void spread_phases(BrainTime now, double rate_hz);
   void collect_candidates(BrainTime now);
 
   const Admission& admission_;
   const WorkerPool& workers_;
   const RequestQueue& queue_;
-  std::size_t batch_size_ = 1;  // At which the workers keep up with the demand.
+  std::size_t batch_size_ = 1;            // At which the workers keep up with the demand.
+  std::size_t extended_size_ = SIZE_MAX;  // The largest that takes little longer.
   std::size_t size_limit_ = SIZE_MAX;
   Duration batch_time_{};
   Duration likely_batch_time_{};
   Duration late_batch_time_{};
   Duration batch_interval_{};  // Between the starts of batches on any worker.
   Duration wait_time_{};       // Of a request that has just missed the start of a batch.
+  Duration stagger_time_{};    // From the start of a batch to that of a smaller than planned one.
   Duration planned_hold_time_{};
   Duration newcomer_hold_time_{};
   Duration late_request_timeout_{};

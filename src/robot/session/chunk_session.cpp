@@ -202,7 +202,8 @@ void ChunkSession::encode_scheduling_fields(RobotTime now, PlanSequence sequence
   const bool needs_copy =
       is_failover_ ||
       (!get_link().is_congested() && !get_link().get_path().is_brain_at_packet_limit() &&
-       (timing_.is_recovery_slow(now) || (has_dropped_chunk && timing_.is_route_long())));
+       (timing_.is_recovery_slow(now) || timing_.is_chunk_copy_cheap(activity_) ||
+        (has_dropped_chunk && timing_.is_route_long())));
   request.set_extra_reply_count(
       std::max<int>(get_link().get_copy_count(is_loss_costly) - 1, needs_copy));
   const Duration round_trip =

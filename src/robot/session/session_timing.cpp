@@ -7,6 +7,8 @@ namespace {
 
 // Of the horizon, which two turnarounds must fit with their jitter.
 constexpr double kSlowOwnerFraction = 0.4;
+// The aggregates of a contended cell show half as much PathState::get_packet_jitter.
+constexpr Duration kMinPacketNoise = 5ms;
 
 }  // namespace
 
@@ -45,11 +47,23 @@ void SessionTiming::add_round_trip(RobotTime now, Duration round_trip) {
   }
 }
 
+bool SessionTiming::has_packet_noise() const {
+  return link_.get_path().is_request_large() &&
+         link_.get_path().get_packet_jitter() > kMinPacketNoise && !link_.is_congested();
+}
+
+bool SessionTiming::is_chunk_copy_cheap(Activity activity) const {
+  return activity == Activity::kActive && link_.get_path().is_request_large() &&
+         (link_.has_spare_airtime() || has_packet_noise());
+}
+
 Duration SessionTiming::get_margin() const {
   // Copies halve the mean jitter, but not the tail of a packet whose copy is lost.
   const Duration loss_allowance = link_.is_lossy() ? get_round_trips().get_jitter() : 0ns;
+  // The safe round trip allows one jitter for the tail of a queue, which noise does not have.
+  const Duration unused_allowance = has_packet_noise() ? get_round_trips().get_jitter() : 0ns;
   // A queue can be newer than the round trips that the estimator knows.
-  return std::max(get_round_trip() + loss_allowance,
+  return std::max(get_round_trip() + loss_allowance - unused_allowance,
                   get_round_trips().get_min_round_trip() + link_.get_queueing_allowance());
 }
 

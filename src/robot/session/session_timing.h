@@ -43,6 +43,9 @@ class SessionTiming {
   [[nodiscard]] bool is_coverage_critical() const;
   // The next request and its chunk are worth a copy on a link with any loss.
   [[nodiscard]] bool is_loss_costly(Activity activity, Duration active_period) const;
+  // A copy of a working robot's chunk halves its jitter and covers its loss. Beside a large request
+  // it takes little airtime.
+  [[nodiscard]] bool is_chunk_copy_cheap(Activity activity) const;
   // A probe and a retry take more than kMaxRecoveryStep.
   [[nodiscard]] bool is_route_long() const { return 2 * get_route_delay() > kMaxRecoveryStep; }
   [[nodiscard]] bool is_recovery_slow(RobotTime now) const {
@@ -66,6 +69,8 @@ class SessionTiming {
   [[nodiscard]] FailoverDetector::Timing get_detector_timing() const;
 
  private:
+  // The packets of a large request have independent delays, which no queue causes.
+  [[nodiscard]] bool has_packet_noise() const;
   // The round trip without a queue.
   [[nodiscard]] Duration get_route_delay() const {
     return std::min(get_round_trips().get_min_round_trip(), link_.get_base_delay());

@@ -53,6 +53,14 @@ TEST_F(PathFaultTest, LostRequestsMoveTheRobotWithoutFallbackOrDegradation) {
   EXPECT_EQ(get_link_report().degradation(), proto::LINK_DEGRADATION_NONE);
 }
 
+TEST_F(PathFaultTest, WorkingCameraArmAsksForACopyOfEachChunkOnAnIdleLink) {
+  cluster.run_for(60s);
+  const proto::ChunkRequest request =
+      cluster.find_messages(kRequestCase).back().message.chunk_request();
+  ASSERT_NE(request.activity(), proto::ACTIVITY_IDLE);
+  EXPECT_EQ(request.extra_reply_count(), 1);
+}
+
 TEST_F(PathFaultTest, LostChunksMoveTheRobotWithoutFallback) {
   cluster.brains[0].loses_chunk = match_all_requests;
   cluster.run_for(2s);
