@@ -9,10 +9,16 @@
 namespace fleetbrain {
 namespace {
 
-// libvpx's speed settings, with which both kinds of frame take about the same time. See
+// libvpx's speed setting. A key frame is on the path of a failover, and a large frame delays its
+// request. A small one can afford a search that saves 10%. See
 // journal/decisions/policy/video_codec.md.
-constexpr int kInterFrameSpeed = 7;
-constexpr int kKeyFrameSpeed = 8;
+int select_speed(const YuvImage& image, bool is_key_frame) {
+  constexpr int kMaxSmallPixelCount = 352 * 288;
+  if (is_key_frame) {
+    return 8;
+  }
+  return image.width * image.height <= kMaxSmallPixelCount ? 5 : 7;
+}
 
 constexpr vpx_enc_frame_flags_t kInterFrameFlags =
     VP8_EFLAG_NO_REF_GF | VP8_EFLAG_NO_REF_ARF | VP8_EFLAG_NO_UPD_GF | VP8_EFLAG_NO_UPD_ARF;
@@ -47,8 +53,8 @@ struct Vp9Encoder::Context : VpxContext {
     settings.rc_min_quantizer = settings.rc_max_quantizer = quantizer;
     RETURN_IF_ERROR(check_status(vpx_codec_enc_config_set(&codec, &settings)));
     const bool is_key_frame = reference == nullptr;
-    RETURN_IF_ERROR(check_status(vpx_codec_control(
-        &codec, VP8E_SET_CPUUSED, is_key_frame ? kKeyFrameSpeed : kInterFrameSpeed)));
+    RETURN_IF_ERROR(check_status(
+        vpx_codec_control(&codec, VP8E_SET_CPUUSED, select_speed(source, is_key_frame))));
     if (!is_key_frame) {
       RETURN_IF_ERROR(load_reference(*reference));
     }
