@@ -94,6 +94,7 @@ Result<int> ImageCompressor::compress_images(std::span<const Tensor> tensors,
     quality_ = predict_quality(image_budget, gain * kScaleExponent);
     RETURN_IF_ERROR(run_pass(tensors, images));
   }
+  is_within_budget_ = image_bytes_ <= image_budget;
   return quality_;
 }
 

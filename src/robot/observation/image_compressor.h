@@ -29,6 +29,8 @@ class ImageCompressor {
   // quality. Returns 0, with `images` empty, if there is none or the tensors fit as they are.
   Result<int> compress_images(std::span<const Tensor> tensors, std::size_t byte_budget,
                               std::vector<Tensor>& images);
+  // Whether the newest images fit. They do not if min_quality has prevented it.
+  [[nodiscard]] bool is_within_budget() const { return is_within_budget_; }
   [[nodiscard]] std::uint64_t get_pass_count() const { return pass_count_; }
 
  private:
@@ -40,6 +42,7 @@ class ImageCompressor {
   // Of the newest pass.
   int quality_ = options_.max_quality;
   double image_bytes_ = 0;
+  bool is_within_budget_ = true;
   std::uint64_t pass_count_ = 0;
 };
 

@@ -15,6 +15,8 @@ constexpr int kLeadSmoothingCount = 8;
 constexpr Duration kMaxFirstLeadTime = 20ms;
 // A tick cannot wake the session thread.
 constexpr Duration kTickPollInterval = 1ms;
+// By how much the encoding of a key frame may delay a request on a link with spare airtime.
+constexpr Duration kMaxKeyFrameDelay = 5ms;
 
 }  // namespace
 
@@ -69,8 +71,20 @@ void ObservationPipeline::start_job(RobotTime now, const UpcomingRequest& reques
     return;
   }
   job_ = job_thread_.post_task(
-      [this, request] { return process_tensors(request.byte_budget, request.encoding); },
+      [this, request, prefers_jpeg = is_key_frame_too_slow(now, request)] {
+        return process_tensors(request.byte_budget, request.encoding, prefers_jpeg);
+      },
       wake_session_);
+}
+
+// A new owner's first request is due at once. JPEG then leaves sooner, and the key frame of the
+// next request is encoded ahead of its time.
+bool ObservationPipeline::is_key_frame_too_slow(RobotTime now,
+                                                const UpcomingRequest& request) const {
+  const RobotTime finish_time = now + lead_time_ / kLeadFactor;
+  return request.has_spare_airtime && request.encoding.reference == nullptr &&
+         image_encoding_ == ImageEncoding::kInterFrame &&
+         finish_time > std::max(now, request.send_time) + kMaxKeyFrameDelay;
 }
 
 void ObservationPipeline::finish_job(RobotTime now) {
@@ -124,14 +138,15 @@ Result<> ObservationPipeline::check_sensors(std::size_t byte_budget) {
 }
 
 Result<ObservationPipeline::Observation> ObservationPipeline::process_tensors(
-    std::size_t byte_budget, const FrameEncoding& encoding) {
+    std::size_t byte_budget, const FrameEncoding& encoding, bool prefers_jpeg) {
   const Result<SensorFrame> frame = find_oldest_frame();
   RETURN_IF_ERROR(frame);
   const Result<int> quality = compressor_.compress_images(tensors_, byte_budget, images_);
   RETURN_IF_ERROR(quality);
   Observation observation{*frame, *quality,
                           *quality > 0 ? ImageEncoding::kJpeg : ImageEncoding::kRaw};
-  if (*quality > 0 && encoding.is_video && !options_.video.tensor_names.empty()) {
+  if (*quality > 0 && encoding.is_video && !options_.video.tensor_names.empty() &&
+      !(prefers_jpeg && compressor_.is_within_budget())) {
     encode_video(byte_budget, encoding, observation);
   }
   return observation;
@@ -168,7 +183,7 @@ Result<> ObservationPipeline::take_observation(
   CHECK(!job_.valid());
   if (!prepared_observation_) {
     RETURN_IF_ERROR(call_integrator(byte_budget));
-    prepared_observation_ = process_tensors(byte_budget, FrameEncoding{});
+    prepared_observation_ = process_tensors(byte_budget, FrameEncoding{}, /*prefers_jpeg=*/true);
   }
   const Result<Observation> observation = *std::move(prepared_observation_);
   prepared_observation_.reset();

@@ -49,11 +49,13 @@ class ObservationPipeline {
 
   Result<> call_integrator(std::size_t byte_budget);
   Result<SensorFrame> find_oldest_frame();
-  Result<Observation> process_tensors(std::size_t byte_budget, const FrameEncoding& encoding);
+  Result<Observation> process_tensors(std::size_t byte_budget, const FrameEncoding& encoding,
+                                      bool prefers_jpeg);
   // Replaces the JPEG files in images_, unless video cannot represent the images.
   void encode_video(std::size_t byte_budget, const FrameEncoding& encoding,
                     Observation& observation);
   void start_job(RobotTime now, const UpcomingRequest& request);
+  [[nodiscard]] bool is_key_frame_too_slow(RobotTime now, const UpcomingRequest& request) const;
   void finish_job(RobotTime now);
 
   const RuntimeOptions& options_;

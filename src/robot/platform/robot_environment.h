@@ -51,6 +51,7 @@ struct UpcomingRequest {
   // The integrator may not have had the time to adapt its observation to that attempt's task.
   bool is_task_pending = false;
   FrameEncoding encoding;
+  bool has_spare_airtime = false;
 };
 
 // The outside world of one RobotCore. Only the session half calls it, and no function may call

@@ -95,7 +95,8 @@ bool ChunkSession::prepare_observation(RobotTime now) {
       scene_version_,
       attempt_.value,
       now < task_deadline_ && context_.shared.tick_count < task_tick_count_,
-      encoder_.get_references().get_encoding()};
+      encoder_.get_references().get_encoding(),
+      get_link().has_spare_airtime()};
   is_observation_ready_ =
       context_.environment.prepare_observation(now, request) || omits_observation();
   return is_observation_ready_;

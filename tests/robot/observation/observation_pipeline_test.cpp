@@ -9,7 +9,7 @@
 namespace fleetbrain {
 namespace {
 
-// Every job takes 3 ms of the test's clock.
+// Every job takes job_time_ of the test's clock.
 class ObservationPipelineTest : public testing::Test {
  protected:
   void SetUp() override {
@@ -26,7 +26,7 @@ class ObservationPipelineTest : public testing::Test {
     ASSERT_TRUE(job_finished_.wait_for(lock, 60s, [&] { return is_job_done_; }));
     is_job_done_ = false;
     lock.unlock();
-    now_ += 3ms;
+    now_ += job_time_;
     is_ready_ = prepare_observation();
   }
 
@@ -51,6 +51,7 @@ class ObservationPipelineTest : public testing::Test {
   }
 
   RobotTime now_{1ms};
+  Duration job_time_ = 3ms;
   UpcomingRequest request_{now_, 5000};
   std::vector<std::size_t> budgets_;  // Of each capture.
   bool has_camera_failed_ = false;
@@ -191,6 +192,17 @@ class VideoPipelineTest : public ObservationPipelineTest {
     return get_status().image_encoding;
   }
 
+  // Returns the encoding of the first request to a new owner.
+  ImageEncoding change_owner() {
+    send_request();
+    request_.encoding.reference = pipeline_.take_frame().picture;
+    for (int count = 0; count < 20; ++count) {
+      EXPECT_EQ(send_request(), ImageEncoding::kInterFrame);
+    }
+    request_.encoding = {.is_video = true, .generation = request_.encoding.generation + 1};
+    return send_request();
+  }
+
   RobotStatus get_status() {
     RobotStatus status;
     pipeline_.add_status(status);
@@ -230,6 +242,19 @@ TEST_F(VideoPipelineTest, DiscardsAFrameThatWasEncodedForThePreviousOwner) {
   finish_job();
   ASSERT_TRUE(take_observation());
   EXPECT_EQ(get_status().image_encoding, ImageEncoding::kKeyFrame);
+}
+
+TEST_F(VideoPipelineTest, JpegPrecedesASlowKeyFrameOnlyIfTheLinkHasRoom) {
+  request_.has_spare_airtime = true;
+  EXPECT_EQ(change_owner(), ImageEncoding::kKeyFrame);
+  job_time_ = 15ms;
+  EXPECT_EQ(change_owner(), ImageEncoding::kJpeg);
+  EXPECT_EQ(send_request(), ImageEncoding::kKeyFrame);
+  request_.has_spare_airtime = false;
+  EXPECT_EQ(change_owner(), ImageEncoding::kKeyFrame);
+  request_.has_spare_airtime = true;
+  request_.byte_budget = 1000;
+  EXPECT_EQ(change_owner(), ImageEncoding::kKeyFrame);
 }
 
 TEST_F(VideoPipelineTest, NewShapeGivesAKeyFrameOrJpeg) {
