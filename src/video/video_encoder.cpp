@@ -14,9 +14,9 @@ namespace {
 // libjpeg's quantization scale. See journal/decisions/policy/video_codec.md for both measurements.
 constexpr double kQuantizerSlope = 11.5;
 constexpr double kQuantizerOffset = -17.4;
-// A frame's size is about inversely proportional to the quantizer's step. Where the step approaches
-// the sensor noise, it grows with up to this power.
-constexpr double kMaxSizeExponent = 1.5;
+// A frame's size is about inversely proportional to the quantizer's step. It grows with this power
+// when the step falls, because the frame then also codes the error of its reference.
+constexpr double kRefinementExponent = 3;
 // Leaves room for the next frame to be larger, which would cost a second pass.
 constexpr double kTargetVideoBudgetFraction = 0.9;
 constexpr std::size_t kMaxEncoderThreadCount = 4;
@@ -42,7 +42,7 @@ int VideoEncoder::Pass::predict_quantizer(std::size_t byte_budget, int gain) con
   const double size_ratio = static_cast<double>(byte_count) /
                             (kTargetVideoBudgetFraction * static_cast<double>(byte_budget));
   const double min_step = compute_quantizer_step(quantizer) *
-                          std::pow(size_ratio, size_ratio > 1 ? gain : 1 / kMaxSizeExponent);
+                          std::pow(size_ratio, size_ratio > 1 ? gain : 1 / kRefinementExponent);
   int result = kMinQuantizer;
   while (result < kMaxQuantizer && compute_quantizer_step(result) < min_step) {
     ++result;
