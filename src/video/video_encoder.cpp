@@ -22,7 +22,7 @@ constexpr double kTargetVideoBudgetFraction = 0.9;
 constexpr std::size_t kMaxEncoderThreadCount = 4;
 
 // Approximates ac_qlookup of the VP9 specification.
-double compute_quantizer_step(int quantizer) {
+double compute_quantizer_step(double quantizer) {
   return 7 + 4 * quantizer + 0.9 * std::exp(0.118 * quantizer);
 }
 
@@ -43,8 +43,10 @@ int VideoEncoder::Pass::predict_quantizer(std::size_t byte_budget, int gain) con
                             (kTargetVideoBudgetFraction * static_cast<double>(byte_budget));
   const double min_step = compute_quantizer_step(quantizer) *
                           std::pow(size_ratio, size_ratio > 1 ? gain : 1 / kRefinementExponent);
+  // An increase is rounded up, and a decrease to the nearest quantizer.
+  const double offset = size_ratio > 1 ? 0 : 0.5;
   int result = kMinQuantizer;
-  while (result < kMaxQuantizer && compute_quantizer_step(result) < min_step) {
+  while (result < kMaxQuantizer && compute_quantizer_step(result + offset) < min_step) {
     ++result;
   }
   return result;
