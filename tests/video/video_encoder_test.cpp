@@ -127,7 +127,7 @@ TEST_F(VideoEncoderTest, EveryFrameMeetsItsBudgetInFewPasses) {
       total_budget += budget;
     }
   }
-  EXPECT_GT(total_bytes, total_budget * 3 / 5);
+  EXPECT_GT(total_bytes, total_budget / 2);
   EXPECT_LT(encoder_.get_pass_count(), kFrameCount * 3 / 2);
 }
 

@@ -70,7 +70,7 @@ with a texture it is still 6 to 9 times at 10 Hz, and 4 to 5 at 3.3 Hz. Real cam
   Calibration, which replays one request, needs its own copy.
 - x264 is under the GPL, and the SDK is linked statically into integrators' programs. OpenH264 was not measured.
 
-Inter-frame coding is the largest remaining gain for a site whose link is full at the lowest JPEG quality.
+Release 0.5.0 solves these with [VP9](../policy/video_codec.md).
 
 ## Decoding within limits
 
