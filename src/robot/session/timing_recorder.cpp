@@ -13,21 +13,18 @@ void TimingRecorder::observe_state(RobotTime now, BootCount boot_count) {
     interval_index_ = (interval_index_ + 1) % recent_intervals_.size();
     recent_intervals_[interval_index_].restart_interval(now);
   }
-  // The ticks between power-on and the first chunk are no loss of cloud control.
-  if (shared_.adopted_epoch.load(std::memory_order_relaxed) != Epoch{}) {
-    const std::uint64_t count = shared_.fallback_tick_count.load(std::memory_order_relaxed);
-    if (const std::uint64_t new_count =
-            count - std::exchange(fallback_tick_count_, count).value_or(count)) {
-      const Duration duration = options_.tick_period * static_cast<std::int64_t>(new_count);
-      recent_intervals_[interval_index_].add_fallback(duration);
-      tracer_.record_fallback(duration);
-    }
+  const std::uint64_t count = shared_.fallback_tick_count.load(std::memory_order_relaxed);
+  if (const std::uint64_t new_count = count - std::exchange(fallback_tick_count_, count)) {
+    const Duration duration = options_.tick_period * static_cast<std::int64_t>(new_count);
+    recent_intervals_[interval_index_].add_fallback(has_run_chunk_ ? duration : 0ns);
+    tracer_.record_fallback(duration);
   }
+  has_run_chunk_ = shared_.adopted_epoch.load(std::memory_order_relaxed) != Epoch{};
   tracer_.observe_attempt(now);
 }
 
 void TimingRecorder::record_missed_chunks(PlanSequence sequence) {
-  if (sequence.value > accepted_sequence_.value + 1) {
+  if (has_run_chunk_ && sequence.value > accepted_sequence_.value + 1) {
     const std::uint64_t count = sequence.value - accepted_sequence_.value - 1;
     recent_intervals_[interval_index_].add_missed_chunks(count);
     tracer_.record_missed_chunks(sequence, count);
@@ -45,7 +42,7 @@ void TimingRecorder::fill_chunk_request(const MotionSnapshot& snapshot,
   request.set_model_version_hash(request.has_task() ? model_version_hash_ : 0);
   tracer_.record_request(sequence, snapshot);
   // While the arm is covered, the earlier requests can be in flight.
-  if (request.coverage_ns() == 0 && fallback_tick_count_) {
+  if (request.coverage_ns() == 0) {
     record_missed_chunks(sequence);
   }
 }

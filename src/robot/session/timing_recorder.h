@@ -35,7 +35,8 @@ class TimingRecorder {
   const SharedState& shared_;
   RobotEnvironment& environment_;
   BootCount boot_count_;
-  std::optional<std::uint64_t> fallback_tick_count_;  // Absent until a chunk has run.
+  std::uint64_t fallback_tick_count_ = 0;
+  bool has_run_chunk_ = false;  // The wait for the first one is no loss of cloud control.
   RobotTime interval_end_time_ = RobotTime::min();
   std::size_t interval_index_ = 0;
   PlanSequence accepted_sequence_;

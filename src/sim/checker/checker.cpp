@@ -78,6 +78,7 @@ class ShardChecker {
     check_video_references(robot, totals);
     check_recovery(robot, availability, totals);
     check_input_isolation(robot, availability, totals);
+    check_traces(robot, totals);
     measure_ticks(robot, totals);
     measure_failovers(robot, totals);
     measure_time_budget(robot, totals);

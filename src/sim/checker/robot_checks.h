@@ -19,6 +19,9 @@ void check_recovery(const RobotHistory& robot, const Availability& availability,
 void check_input_isolation(const RobotHistory& robot, const Availability& availability,
                            Totals& totals);
 
+// With tasks.checks_traces: compares what the product says about its timings with the history.
+void check_traces(const RobotHistory& robot, Totals& totals);
+
 // Classifies each tick, and measures plan age and the chunks that ran.
 void measure_ticks(const RobotHistory& robot, Totals& totals);
 

@@ -11,7 +11,7 @@ auto tie_vectors(RobotEvents& events) {
   return std::tie(events.power_ons, events.power_offs, events.tick_runs, events.requests,
                   events.replies, events.chunk_replays, events.grants, events.scene_changes,
                   events.roaming_gaps, events.traffic, events.motion, events.tracking,
-                  events.chunk_timings, events.frames, events.pictures);
+                  events.chunk_timings, events.trace_reads, events.frames, events.pictures);
 }
 
 template <typename T>

@@ -20,6 +20,7 @@ struct RobotEvents {
   std::vector<ReplyEvent> replies;
   std::vector<ChunkReplayEvent> chunk_replays;
   std::vector<ChunkTimingEvent> chunk_timings;
+  std::vector<TraceReadEvent> trace_reads;
   std::vector<FrameEvent> frames;
   std::vector<PictureEvent> pictures;
   std::vector<GrantEvent> grants;

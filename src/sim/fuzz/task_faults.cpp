@@ -39,6 +39,7 @@ void draw_task_features(ScenarioDraft& draft) {
   Scenario& scenario = draft.get_scenario();
   scenario.tasks.zone_count = draft.draw_choice({0U, 0U, 0U, 2U, 3U});
   scenario.tasks.follows_events = draft.draw_bernoulli(0.6);
+  scenario.tasks.checks_traces = true;
   scenario.virtual_time.retries_failed_tasks = draft.draw_bernoulli(0.4);
   if (scenario.virtual_time.retries_failed_tasks && scenario.tasks.failure_fraction > 0) {
     scenario.tasks.failure_fraction = draft.draw_choice({0.4, 0.7});

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <boost/describe.hpp>
 #include <cstdint>
 #include <optional>
@@ -9,6 +8,7 @@
 #include <vector>
 
 #include "fleetbrain/time.h"
+#include "sim/history/timing_events.h"
 #include "sim/history/video_events.h"
 
 // The raw facts of a run; docs/history_format.md is the reference. Every time is on the run's
@@ -92,15 +92,6 @@ struct ReplyEvent {
 BOOST_DESCRIBE_STRUCT(ReplyEvent, (),
                       (time, robot, sequence, epoch, brain, is_chunk, go_local_reason, delay,
                        is_hold))
-
-// The product's own account of the chunk in the ReplyEvent of the same time.
-struct ChunkTimingEvent {
-  Duration time{};
-  std::uint32_t robot = 0;
-  std::uint64_t sequence = 0;
-  std::array<std::uint32_t, 6> parts_us{};  // Capture, uplink, decoding, queue, model and downlink.
-};
-BOOST_DESCRIBE_STRUCT(ChunkTimingEvent, (), (time, robot, sequence, parts_us))
 
 // Marks the chunk's ReplyEvent of the same time as a copy that the simulator injected.
 struct ChunkReplayEvent {
@@ -487,6 +478,6 @@ using Event =
                  WorkerFailureEvent, TrackingEvent, ReplicaOutdatedEvent, ResumeEvent,
                  EventPageEvent, PurgeEvent, IdReuseEvent, AlarmEvent, FinalPickEvent,
                  BrainStartEvent, BrainTerminationEvent, BrainExitEvent, ChunkTimingEvent,
-                 FrameEvent, PictureEvent>;
+                 FrameEvent, PictureEvent, TraceReadEvent>;
 
 }  // namespace fleetbrain::sim

@@ -51,7 +51,8 @@ constexpr auto kTypeNames = std::to_array<std::string_view>({"power_on",
                                                              "brain_exit",
                                                              "chunk_timing",
                                                              "frame",
-                                                             "picture"});
+                                                             "picture",
+                                                             "trace_read"});
 static_assert(kTypeNames.size() == std::variant_size_v<Event>);
 
 // Writes kFailedGrasp as "failed_grasp".

@@ -131,6 +131,7 @@ struct TaskSettings {
   std::uint64_t run_id = 0;
   std::uint32_t zone_count = 0;  // See task_zones.h.
   bool follows_events = false;
+  bool checks_traces = false;
 };
 
 inline constexpr Duration kMaxOutlierDelay = 3s;

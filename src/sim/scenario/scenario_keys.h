@@ -152,6 +152,7 @@ void visit_keys(Keys& keys, TaskSettings& tasks) {
   keys.visit_number("run_id", tasks.run_id, 0, 1e15);
   keys.visit_number("zones", tasks.zone_count, 0, 10'000);
   keys.visit_boolean("follows_events", tasks.follows_events);
+  keys.visit_boolean("checks_traces", tasks.checks_traces);
 }
 
 template <typename Keys>

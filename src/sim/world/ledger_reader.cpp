@@ -14,6 +14,7 @@ namespace {
 
 constexpr Duration kPollInterval = 200ms;
 constexpr Duration kFinalReadTimeout = 20s;
+constexpr std::size_t kMaxTracedTaskCount = 100;
 // The only cursor that continues after the purged picks.
 constexpr const char* kFeedStart = "0";
 
@@ -66,7 +67,15 @@ LedgerReader::LedgerReader(const Scenario& scenario, std::uint32_t site, Random 
       records_alarms_(scenario.virtual_time.retention_days > 0),
       has_resets_(std::ranges::any_of(scenario.faults, [](const Fault& fault) {
         return fault.kind == FaultKind::kLedgerRestore || fault.kind == FaultKind::kForcedRecovery;
-      })) {}
+      })) {
+  std::uint32_t robot_index = 0;
+  for (const RobotLocation& location : list_robots(scenario)) {
+    if (scenario.tasks.checks_traces && location.site == site) {
+      robot_indices_.push_back(robot_index);
+    }
+    ++robot_index;
+  }
+}
 
 void LedgerReader::start_polling(Duration now) {
   next_poll_time_ = now;
@@ -153,14 +162,19 @@ void LedgerReader::request_final_page(Duration now) {
   const std::string path =
       stage_ == Stage::kListingTasks
           ? "/tasks?limit=1000&after=" + encode_url_component(last_listed_task_id_)
-      : stage_ == Stage::kListingPicks ? "/picks?limit=10000&after=" + final_feed_.text
-                                       : "/events?limit=10000&after=" + event_cursor_;
+      : stage_ == Stage::kReadingTraces ? "/tasks/" + traced_task_ids_.back() + "/trace"
+      : stage_ == Stage::kListingPicks  ? "/picks?limit=10000&after=" + final_feed_.text
+                                        : "/events?limit=10000&after=" + event_cursor_;
   caller_.call_api(now, path, {}, [this](const ApiReply& reply) { handle_final_page(reply); });
 }
 
 void LedgerReader::handle_final_page(const ApiReply& reply) {
   const Duration now = reply.get_time();
-  if (reply.status == 200) {
+  // The task can have been purged meanwhile.
+  if (stage_ == Stage::kReadingTraces && (reply.status == 200 || reply.status == 404)) {
+    last_progress_time_ = now;
+    record_trace(reply);
+  } else if (reply.status == 200) {
     last_progress_time_ = now;
     if (stage_ == Stage::kListingTasks) {
       record_task_page(reply);
@@ -180,6 +194,10 @@ void LedgerReader::handle_final_page(const ApiReply& reply) {
         now, fmt::format("the final read of site={} failed for {} s; last HTTP status={}",
                          site_name_, to_seconds(kFinalReadTimeout), reply.status)});
     stage_ = Stage::kFinished;
+    traced_task_ids_.clear();
+  }
+  if (stage_ >= Stage::kReadingTraces) {
+    stage_ = traced_task_ids_.empty() ? Stage::kFinished : Stage::kReadingTraces;
   }
   if (stage_ != Stage::kFinished) {
     next_final_page_time_ = reply.status == 200 ? now : now + kPollInterval;
@@ -191,6 +209,10 @@ void LedgerReader::record_task_page(const ApiReply& reply) {
     const auto task_id = task.at("id").get<std::string>();
     if (task_id.starts_with(id_prefix_)) {
       listed_task_ids_.insert(task_id);
+      if (!robot_indices_.empty() && !task.at("attempts").empty() &&
+          traced_task_ids_.size() < kMaxTracedTaskCount) {
+        traced_task_ids_.push_back(task_id);
+      }
       record_task(reply, task_id, parse_task_state(task), /*is_final=*/true);
       if (records_alarms_ && !task.at("alarm").is_null()) {
         history_.record_event(AlarmEvent{reply.request_time, site_, task_id, task.at("alarm")});
@@ -272,6 +294,30 @@ std::size_t LedgerReader::record_event_page(const ApiReply& reply) {
   event_cursor_ = reply.body.at("next").get<std::string>();
   history_.record_event(page);
   return page.entries.size();
+}
+
+void LedgerReader::record_trace(const ApiReply& reply) {
+  for (const nlohmann::json& attempt :
+       reply.status == 200 ? reply.body.at("attempts") : nlohmann::json::array()) {
+    if (attempt.at("robot").is_null()) {
+      continue;
+    }
+    const nlohmann::json& timings = attempt.at("timings");
+    TraceReadEvent event{reply.request_time,
+                         robot_indices_.at(attempt.at("robot").get<std::size_t>()),
+                         traced_task_ids_.back(),
+                         attempt.at("attempt").get<std::uint64_t>(),
+                         attempt.at("outcome") == "picked",
+                         attempt.at("owners").get<std::vector<std::uint32_t>>(),
+                         !timings.is_null()};
+    if (event.has_timings) {
+      event.duration = 1ms * timings.at("duration_ms").get<std::int64_t>();
+      event.fallback = 1ms * timings.at("fallback_ms").get<std::int64_t>();
+      event.chunk_count = timings.at("chunks").get<std::uint32_t>();
+    }
+    history_.record_event(event);
+  }
+  traced_task_ids_.pop_back();
 }
 
 void LedgerReader::record_task(const ApiReply& reply, std::string task_id, TaskState state,

@@ -40,6 +40,7 @@ class LedgerReader {
     kListingTasks,
     kListingPicks,
     kListingEvents,
+    kReadingTraces,
     kFinished
   };
   struct FeedCursor {
@@ -60,6 +61,7 @@ class LedgerReader {
   void record_processed_picks(FeedPageEvent page, const nlohmann::json& picks);
   // Advances event_cursor_, and returns the number of events on the page.
   std::size_t record_event_page(const ApiReply& reply);
+  void record_trace(const ApiReply& reply);
   void record_task(const ApiReply& reply, std::string task_id, TaskState state, bool is_final);
 
   std::uint32_t site_;
@@ -74,6 +76,8 @@ class LedgerReader {
   FeedCursor final_feed_;
   std::string last_listed_task_id_;
   bool follows_events_;
+  std::vector<std::uint32_t> robot_indices_;  // By robot id. Empty unless traces are checked.
+  std::vector<std::string> traced_task_ids_;  // Those that are still to be read.
   bool records_alarms_;
   bool has_resets_;
   std::unordered_set<std::string> processed_task_ids_;
