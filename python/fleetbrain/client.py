@@ -9,17 +9,24 @@ import ssl
 import time
 import uuid
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from dataclasses import dataclass, fields, is_dataclass
+from dataclasses import fields, is_dataclass
 from datetime import date, datetime
 from typing import Any, Literal, TypeVar
 from urllib.parse import quote, urlencode
 
 from fleetbrain._connection import create_connection, open_connection
 from fleetbrain._recent_picks import RecentPicks
+from fleetbrain._records import (
+    Attempt, AttemptTrace, DayCounts, Event, EventPage, Group, Hold, NewTask, Pick, PickPage,
+    Quantiles, Resolution, ResolveResult, SubmitResult, Task, TaskState, TaskTrace, Timings,
+    UnreportedRobot, parse_record)
 from fleetbrain._responses import is_unsupported_request, read_detail
 
-TaskState = Literal["queued", "assigned", "started", "in_doubt", "picked", "failed", "cancelled"]
-Resolution = Literal["picked", "queued", "failed"]
+__all__ = [
+    "ApiError", "Attempt", "AttemptTrace", "Client", "DayCounts", "Event", "EventPage", "Group",
+    "Hold", "NewTask", "Pick", "PickPage", "Quantiles", "Resolution", "ResolveResult",
+    "SubmitResult", "Task", "TaskState", "TaskTrace", "Timings", "UnavailableError",
+    "UnreportedRobot"]
 
 _BULK_SIZE = 1000
 # A brain may take 3 s for each slice of 256 KiB, in which it counts 256 more bytes for each task.
@@ -48,168 +55,10 @@ class UnavailableError(Exception):
     """No attempt had a definite answer in time. The request may have taken effect: repeat it."""
 
 
-@dataclass(frozen=True)
-class NewTask:
-    id: str
-    robot: int | None = None
-    priority: int = 0
-    payload: Any = None
-    labels: Sequence[str] = ()  # The robot must have all of them.
-    group: str | None = None
-    due_at: datetime | None = None  # With a time zone.
-
-
-@dataclass(frozen=True)
-class SubmitResult:
-    id: str
-    status: int  # 201: new; 200: accepted before; 409: other content; 429: the queue is full.
-    state: TaskState | None
-    detail: str | None
-    unassignable_reason: str | None = None
-
-    @property
-    def is_accepted(self) -> bool:
-        return self.status in (200, 201)
-
-
-@dataclass(frozen=True)
-class ResolveResult:
-    id: str
-    status: int  # 200: resolved; 404; 409: not in doubt; 429: repeat it later.
-    state: TaskState | None
-    detail: str | None
-
-
-@dataclass(frozen=True)
-class Attempt:
-    attempt: int
-    robot: int | None
-    assigned_at: datetime | None
-    ended_at: datetime | None
-    outcome: Literal["picked", "not_picked", "unknown"] | None
-    failure_reason: str | None
-    doubt_reason: str | None
-    resolution: Resolution | None
-    reason: str | None
-    result: Any
-
-
-@dataclass(frozen=True)
-class Task:
-    id: str
-    state: TaskState
-    robot: int | None
-    priority: int
-    payload: Any
-    attempt: int
-    assigned_robot: int | None
-    failed_attempts: int
-    pick_sequence: int | None
-    doubt_reason: str | None
-    alarm: str | None
-    submitted_at: datetime
-    updated_at: datetime
-    labels: Sequence[str] = ()
-    group: str | None = None
-    due_at: datetime | None = None
-    failure_reason: str | None = None
-    retries: int = 0
-    retryable: bool = False
-    unassignable_reason: str | None = None
-    attempts: Sequence[Attempt] = ()
-
-
-@dataclass(frozen=True)
-class Group:
-    group: str
-    tasks: dict[TaskState, int]
-    total: int
-    open: int
-
-
-@dataclass(frozen=True)
-class Event:
-    sequence: int
-    cursor: str
-    type: str
-    time: datetime
-    task_id: str | None
-    group: str | None
-    attempt: int
-    robot: int | None
-    failure_reason: str | None
-    doubt_reason: str | None
-    alarm: str | None
-    resolution: Resolution | None
-    reason: str | None
-    result: Any
-    possible_repeat: bool = False
-
-
-@dataclass(frozen=True)
-class EventPage:
-    events: list[Event]
-    next: str
-
-
-@dataclass(frozen=True)
-class Pick:
-    sequence: int
-    cursor: str
-    task_id: str
-    robot: int | None
-    attempt: int
-    resolved_by_operator: bool
-    saved_at: datetime
-    # A recovery has saved the pick again, and this cursor can have passed it before.
-    possible_repeat: bool = False
-
-
-@dataclass(frozen=True)
-class PickPage:
-    picks: list[Pick]
-    next: str
-
-
-@dataclass(frozen=True)
-class DayCounts:
-    day: date
-    submitted: int
-    picked: int
-    failed: int
-    cancelled: int
-    approximate: bool = False
-
-
-@dataclass(frozen=True)
-class UnreportedRobot:
-    id: int
-    reason: str
-    sdk_version: str | None
-
-
-@dataclass(frozen=True)
-class Hold:
-    """After a restore, a forced recovery or a reinstatement, the site assigns no task."""
-    generation: int
-    robots: list[UnreportedRobot]
-
-
-def _parse_record(record_type: type[_Record], values: Mapping[str, Any]) -> _Record:
-    """Ignores the fields that a newer server adds."""
-    arguments = {}
-    for name, annotation in record_type.__annotations__.items():
-        value = values.get(name, getattr(record_type, name, None))
-        if annotation.startswith("datetime") and value is not None:
-            value = datetime.fromisoformat(value.replace("Z", "+00:00"))
-        elif annotation == "Sequence[Attempt]":
-            value = tuple(_parse_record(Attempt, attempt) for attempt in value)
-        elif annotation == "Sequence[str]":
-            value = tuple(value)
-        elif annotation == "date":
-            value = date.fromisoformat(values[name])
-        arguments[name] = value
-    return record_type(**arguments)
+def _make_task_path(task_id: str) -> str:
+    if not task_id:
+        raise ValueError("task_id must not be empty")
+    return f"/tasks/{quote(task_id, safe='')}"
 
 
 def _convert_dataclass(value: Any) -> dict[str, Any]:
@@ -287,7 +136,7 @@ class Client:
                     due_at: datetime | None = None) -> SubmitResult:
         """Returns once the task is accepted. Raises ApiError if the id has other content."""
         task = NewTask(task_id, robot, priority, payload, labels, group, due_at)
-        return _parse_record(SubmitResult, self._call("POST", "/tasks", body=_encode_task(task)))
+        return parse_record(SubmitResult, self._call("POST", "/tasks", body=_encode_task(task)))
 
     def submit_tasks(self, tasks: Iterable[NewTask]) -> list[SubmitResult]:
         """Returns a result for each task, in order. The caller resubmits those with status 429.
@@ -300,6 +149,10 @@ class Client:
     def get_task(self, task_id: str) -> Task:
         return self._call_task("GET", task_id)
 
+    def get_task_trace(self, task_id: str) -> TaskTrace:
+        """Returns where the time of each attempt went."""
+        return parse_record(TaskTrace, self._call("GET", _make_task_path(task_id) + "/trace"))
+
     def list_tasks(self, state: TaskState | Literal["alarm"] | None = None, *,
                    group: str | None = None) -> Iterator[Task]:
         """Yields the tasks in order of id, reading a page at a time."""
@@ -307,7 +160,7 @@ class Client:
         while after is not None:
             page = self._call("GET", "/tasks",
                               {"state": state, "group": group, "after": after, "limit": 1000})
-            yield from (_parse_record(Task, task) for task in page["tasks"])
+            yield from (parse_record(Task, task) for task in page["tasks"])
             after = page["next"]
 
     def cancel_task(self, task_id: str, *, reason: str | None = None) -> Task:
@@ -335,17 +188,17 @@ class Client:
         return self._call_task("POST", task_id, "/priority", {"priority": priority}, reason)
 
     def get_group(self, group: str) -> Group:
-        return _parse_record(Group, self._call("GET", f"/groups/{quote(group, safe='')}"))
+        return parse_record(Group, self._call("GET", f"/groups/{quote(group, safe='')}"))
 
     def cancel_group(self, group: str, *, reason: str | None = None) -> Group:
         """Cancels the group's tasks that have not started."""
         path = f"/groups/{quote(group, safe='')}/cancel"
-        return _parse_record(Group, self._call("POST", path, {"reason": reason}))
+        return parse_record(Group, self._call("POST", path, {"reason": reason}))
 
     def read_picks(self, after: str = "0", *, limit: int = 1000, wait_s: float = 0) -> PickPage:
         """If there is no pick after the cursor `after`, waits up to `wait_s` for one."""
         page = self._read_feed("/picks", after, limit, wait_s)
-        return PickPage([_parse_record(Pick, pick) for pick in page["picks"]], page["next"])
+        return PickPage([parse_record(Pick, pick) for pick in page["picks"]], page["next"])
 
     def follow_picks(self, after: str = "0") -> Iterator[Pick]:
         """Yields every pick after `after`, without end, but no repeat of its last million."""
@@ -359,7 +212,7 @@ class Client:
     def read_events(self, after: str = "0", *, limit: int = 1000, wait_s: float = 0) -> EventPage:
         """Like read_picks, with failures, cancellations, doubts and resolutions too."""
         page = self._read_feed("/events", after, limit, wait_s)
-        return EventPage([_parse_record(Event, event) for event in page["events"]], page["next"])
+        return EventPage([parse_record(Event, event) for event in page["events"]], page["next"])
 
     def follow_events(self, after: str = "0") -> Iterator[Event]:
         """Like follow_picks, for every event."""
@@ -375,14 +228,14 @@ class Client:
         """`time_zone` is a name such as "Europe/Berlin". The default is UTC."""
         reply = self._call("GET", "/counts",
                            {"from": first_day, "to": last_day, "time_zone": time_zone})
-        return [_parse_record(DayCounts, day) for day in reply["days"]]
+        return [parse_record(DayCounts, day) for day in reply["days"]]
 
     def get_hold(self) -> Hold | None:
         status = self._call("GET", "/status")
         if not status.get("hold"):
             return None
         return Hold(status["generation"],
-                    [_parse_record(UnreportedRobot, robot) for robot in status["hold"]["robots"]])
+                    [parse_record(UnreportedRobot, robot) for robot in status["hold"]["robots"]])
 
     def resume_ledger(self, hold: Hold, *, accept_unreported: Iterable[int] = (),
                       reason: str | None = None) -> None:
@@ -406,7 +259,7 @@ class Client:
                 raise ApiError(error.status, f"{error.detail} (in the page after the first "
                                f"{len(results)} of {len(values)} {collection}, which keep their "
                                "effect)") from None
-            results.extend(_parse_record(result_type, result) for result in reply["results"])
+            results.extend(parse_record(result_type, result) for result in reply["results"])
         return results
 
     def _read_feed(self, path: str, after: str, limit: int, wait_s: float) -> Any:
@@ -417,10 +270,8 @@ class Client:
 
     def _call_task(self, method: str, task_id: str, action: str = "", body: Any = None,
                    reason: str | None = None) -> Task:
-        if not task_id:
-            raise ValueError("task_id must not be empty")
-        path = f"/tasks/{quote(task_id, safe='')}{action}"
-        return _parse_record(Task, self._call(method, path, {"reason": reason}, body=body))
+        path = _make_task_path(task_id) + action
+        return parse_record(Task, self._call(method, path, {"reason": reason}, body=body))
 
     def _call(self, method: str, path: str, query: Mapping[str, object] | None = None, *,
               body: Any = None, wait_s: float = 0) -> Any:

@@ -23,6 +23,7 @@ observation_bytes = {observation_bytes}
 min_observation_bytes = {min_observation_bytes}
 
 [wifi]
+base_delay_ms = {wifi_delay_ms}
 loss = 0
 burst_interval_s = 0
 
@@ -48,7 +49,8 @@ class FleetRun:
     def __init__(self, cluster: LocalCluster, site: str, robot_count: int, duration_s: float,
                  horizon_ms: int = 800, tasks_per_robot_hour: int = 200,
                  observation_bytes: int = 256, failure_fraction: float = 0,
-                 min_observation_bytes: int | None = None, scenario_suffix: str = "") -> None:
+                 min_observation_bytes: int | None = None, scenario_suffix: str = "",
+                 wifi_delay_ms: float = 3) -> None:
         self.output_directory = cluster.directory / f"run-{site}"
         self.log_path = cluster.directory / f"run-{site}.log"
         scenario_path = cluster.directory / f"run-{site}.toml"
@@ -57,7 +59,7 @@ class FleetRun:
             brain_count=cluster.brain_count, replica_count=min(3, cluster.brain_count),
             tasks_per_robot_hour=tasks_per_robot_hour, observation_bytes=observation_bytes,
             min_observation_bytes=min_observation_bytes or observation_bytes,
-            failure_fraction=failure_fraction) + scenario_suffix)
+            failure_fraction=failure_fraction, wifi_delay_ms=wifi_delay_ms) + scenario_suffix)
         self.process = start_process(
             [BINARY_DIRECTORY / "fleetsim", "run", scenario_path, "--progress",
              "--cluster", cluster.config_path, "--output", self.output_directory], self.log_path)

@@ -1,0 +1,220 @@
+"""The values that fleetbrain.client takes and returns. It exports them."""
+
+from __future__ import annotations
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, fields
+from datetime import date, datetime
+from typing import Any, Literal, TypeVar, cast
+
+TaskState = Literal["queued", "assigned", "started", "in_doubt", "picked", "failed", "cancelled"]
+Resolution = Literal["picked", "queued", "failed"]
+
+_Record = TypeVar("_Record")
+
+
+@dataclass(frozen=True)
+class NewTask:
+    id: str
+    robot: int | None = None
+    priority: int = 0
+    payload: Any = None
+    labels: Sequence[str] = ()  # The robot must have all of them.
+    group: str | None = None
+    due_at: datetime | None = None  # With a time zone.
+
+
+@dataclass(frozen=True)
+class SubmitResult:
+    id: str
+    status: int  # 201: new; 200: accepted before; 409: other content; 429: the queue is full.
+    state: TaskState | None
+    detail: str | None
+    unassignable_reason: str | None = None
+
+    @property
+    def is_accepted(self) -> bool:
+        return self.status in (200, 201)
+
+
+@dataclass(frozen=True)
+class ResolveResult:
+    id: str
+    status: int  # 200: resolved; 404; 409: not in doubt; 429: repeat it later.
+    state: TaskState | None
+    detail: str | None
+
+
+@dataclass(frozen=True)
+class Attempt:
+    attempt: int
+    robot: int | None
+    assigned_at: datetime | None
+    ended_at: datetime | None
+    outcome: Literal["picked", "not_picked", "unknown"] | None
+    failure_reason: str | None
+    doubt_reason: str | None
+    resolution: Resolution | None
+    reason: str | None
+    result: Any
+
+
+@dataclass(frozen=True)
+class Task:
+    id: str
+    state: TaskState
+    robot: int | None
+    priority: int
+    payload: Any
+    attempt: int
+    assigned_robot: int | None
+    failed_attempts: int
+    pick_sequence: int | None
+    doubt_reason: str | None
+    alarm: str | None
+    submitted_at: datetime
+    updated_at: datetime
+    labels: Sequence[str] = ()
+    group: str | None = None
+    due_at: datetime | None = None
+    failure_reason: str | None = None
+    retries: int = 0
+    retryable: bool = False
+    unassignable_reason: str | None = None
+    attempts: Sequence[Attempt] = ()
+
+
+@dataclass(frozen=True)
+class Group:
+    group: str
+    tasks: dict[TaskState, int]
+    total: int
+    open: int
+
+
+@dataclass(frozen=True)
+class Event:
+    sequence: int
+    cursor: str
+    type: str
+    time: datetime
+    task_id: str | None
+    group: str | None
+    attempt: int
+    robot: int | None
+    failure_reason: str | None
+    doubt_reason: str | None
+    alarm: str | None
+    resolution: Resolution | None
+    reason: str | None
+    result: Any
+    possible_repeat: bool = False
+
+
+@dataclass(frozen=True)
+class EventPage:
+    events: list[Event]
+    next: str
+
+
+@dataclass(frozen=True)
+class Pick:
+    sequence: int
+    cursor: str
+    task_id: str
+    robot: int | None
+    attempt: int
+    resolved_by_operator: bool
+    saved_at: datetime
+    # A recovery has saved the pick again, and this cursor can have passed it before.
+    possible_repeat: bool = False
+
+
+@dataclass(frozen=True)
+class PickPage:
+    picks: list[Pick]
+    next: str
+
+
+@dataclass(frozen=True)
+class DayCounts:
+    day: date
+    submitted: int
+    picked: int
+    failed: int
+    cancelled: int
+    approximate: bool = False
+
+
+@dataclass(frozen=True)
+class UnreportedRobot:
+    id: int
+    reason: str
+    sdk_version: str | None
+
+
+@dataclass(frozen=True)
+class Hold:
+    """After a restore, a forced recovery or a reinstatement, the site assigns no task."""
+    generation: int
+    robots: list[UnreportedRobot]
+
+
+@dataclass(frozen=True)
+class Quantiles:
+    p50_ms: float
+    p90_ms: float
+    p99_ms: float
+    max_ms: float
+
+
+@dataclass(frozen=True)
+class Timings:
+    duration_ms: int
+    chunks: int
+    fallback_ms: int
+    max_missed_chunks: int
+    parts: Mapping[str, Quantiles | None]  # By the names of docs/timings.md.
+
+
+@dataclass(frozen=True)
+class AttemptTrace(Attempt):
+    started_at: datetime | None
+    owners: Sequence[int]
+    omitted_owners: int
+    model_versions: Sequence[str]
+    # Both are None unless the robot has reported them.
+    steps: Mapping[str, int | None] | None
+    timings: Timings | None
+
+
+@dataclass(frozen=True)
+class TaskTrace:
+    id: str
+    state: TaskState
+    submitted_at: datetime
+    attempts: Sequence[AttemptTrace]
+
+
+def parse_record(record_type: type[_Record], values: Mapping[str, Any]) -> _Record:
+    """Ignores the fields that a newer server adds."""
+    arguments = {}
+    for field in fields(cast(Any, record_type)):
+        name, annotation = field.name, str(field.type)
+        value = values.get(name, getattr(record_type, name, None))
+        if annotation.startswith("datetime") and value is not None:
+            value = datetime.fromisoformat(value.replace("Z", "+00:00"))
+        elif annotation == "Sequence[Attempt]":
+            value = tuple(parse_record(Attempt, attempt) for attempt in value)
+        elif annotation == "Sequence[AttemptTrace]":
+            value = tuple(parse_record(AttemptTrace, attempt) for attempt in value)
+        elif annotation == "Timings | None" and value is not None:
+            value = parse_record(Timings, value)
+        elif annotation == "Mapping[str, Quantiles | None]":
+            value = {part: item and parse_record(Quantiles, item) for part, item in value.items()}
+        elif annotation in ("Sequence[str]", "Sequence[int]"):
+            value = tuple(value)
+        elif annotation == "date":
+            value = date.fromisoformat(values[name])
+        arguments[name] = value
+    return record_type(**arguments)
