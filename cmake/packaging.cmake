@@ -8,6 +8,8 @@ install(CODE "
 install(FILES LICENSE DESTINATION ${CMAKE_INSTALL_DOCDIR} RENAME copyright COMPONENT server)
 install(FILES deploy/prometheus/alerts.yml deploy/prometheus/prometheus.yml
         DESTINATION ${CMAKE_INSTALL_DATADIR}/fleetbrain/prometheus COMPONENT server)
+install(FILES deploy/grafana/fleetbrain.json
+        DESTINATION ${CMAKE_INSTALL_DATADIR}/fleetbrain/grafana COMPONENT server)
 install(FILES deploy/systemd/sysctl.conf DESTINATION lib/sysctl.d RENAME 50-fleetbrain.conf
         COMPONENT server)
 # The unit holds absolute paths, and the prefix is known only at install time.

@@ -1,23 +1,21 @@
 """Metrics, scraped by a real Prometheus, and the alert rules."""
 
 import json
+import math
 import re
-import shutil
 import socket
 import struct
 import subprocess
-import urllib.parse
-import urllib.request
-from pathlib import Path
-from typing import Any
+import time
+from collections.abc import Callable
 
 import pytest
 
-from local_cluster import SOURCE_DIRECTORY, LocalCluster, start_process, wait_until
+from fleet_run import FleetRun
+from local_cluster import SOURCE_DIRECTORY, LocalCluster, wait_until
+from prometheus_server import RULES_PATH, needs_prometheus, run_prometheus
 
-RULES_PATH = SOURCE_DIRECTORY / "deploy/prometheus/alerts.yml"
-needs_prometheus = pytest.mark.skipif(
-    shutil.which("prometheus") is None, reason="needs Debian's package prometheus")
+GRAFANA_DASHBOARD = json.loads((SOURCE_DIRECTORY / "deploy/grafana/fleetbrain.json").read_text())
 
 
 def get_leader_metrics(cluster: LocalCluster) -> str:
@@ -73,32 +71,67 @@ def test_promtool_accepts_the_rules_and_the_metrics(cluster: LocalCluster) -> No
 
 
 @needs_prometheus
-def test_prometheus_scrapes_the_brains_and_raises_an_alert(cluster: LocalCluster,
-                                                           tmp_path: Path) -> None:
-    address = f"{cluster.host}:{cluster.base_port - 1}"
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+def test_prometheus_scrapes_the_brains_and_raises_an_alert(cluster: LocalCluster) -> None:
+    with run_prometheus(cluster) as run_query:
+        cluster.run_command("task", "submit", "north", "t1")
+        wait_until(lambda: [sample["value"][1] for sample in run_query(
+            'fleetbrain_site_tasks{state="queued"}')] == ["1"])
+        cluster.stop_brain(0)
+        cluster.stop_brain(1)
+        wait_until(lambda: run_query('ALERTS{alertname="FleetbrainSiteWithoutLeader"}'))
 
-    def run_query(query: str) -> list[str]:
-        url = f"http://{address}/api/v1/query?" + urllib.parse.urlencode({"query": query})
-        with opener.open(url, timeout=30) as response:
-            return [sample["value"][1] for sample in json.load(response)["data"]["result"]]
 
-    config: dict[str, Any] = {
-        "global": {"scrape_interval": "1s", "evaluation_interval": "1s"},
-        "rule_files": [str(RULES_PATH)],
-        "scrape_configs": [{
-            "job_name": "fleetbrain", "authorization": {"credentials": cluster.token},
-            "static_configs": [{"targets": [cluster.get_api_address(id) for id in range(3)]}]}]}
-    (tmp_path / "prometheus.yml").write_text(json.dumps(config))
-    with start_process(["prometheus", f"--config.file={tmp_path}/prometheus.yml",
-                        f"--storage.tsdb.path={tmp_path}/data", f"--web.listen-address={address}"],
-                       tmp_path / "prometheus.log") as prometheus:
-        try:
-            cluster.run_command("task", "submit", "north", "t1")
-            wait_until(lambda: run_query("sum(up)") == ["3"])
-            wait_until(lambda: run_query('fleetbrain_site_tasks{state="queued"}') == ["1"])
-            cluster.stop_brain(0)
-            cluster.stop_brain(1)
-            wait_until(lambda: run_query('ALERTS{alertname="FleetbrainSiteWithoutLeader"}'))
-        finally:
-            prometheus.kill()
+def expand_variables(query: str, **values: str) -> str:
+    """Substitutes as Grafana does. A variable that is not in `values` has its value for All."""
+    defaults = {variable["name"]: variable.get("allValue")
+                for variable in GRAFANA_DASHBOARD["templating"]["list"]}
+    return re.sub(r"\$(\w+)", lambda match: (defaults | values)[match[1]], query)
+
+
+@needs_prometheus
+def test_grafana_queries_show_a_running_fleet(create_cluster: Callable[..., LocalCluster]) -> None:
+    cluster = create_cluster()
+    cluster.edit_config("max_batch = 8", 'max_batch = 8\nversion = "v7"')
+    cluster.edit_config("batch_base_ms = 8", "batch_base_ms = 40")
+    cluster.bootstrap_brains()
+    cluster.start_brains()
+    with (FleetRun(cluster, "north", robot_count=12, duration_s=600, tasks_per_robot_hour=1500,
+                   wifi_delay_ms=20) as run, run_prometheus(cluster) as run_query):
+        run.wait_for_phase("measuring")
+        wait_until(lambda: run_query("fleetbrain_pick_cycle_seconds_count"))
+        time.sleep(10)
+        panels: dict[str, dict[str, float]] = {}
+        for panel in GRAFANA_DASHBOARD["panels"]:
+            for target in panel["targets"]:
+                query = target["expr"].replace("$__rate_interval", "10s")
+                samples = run_query(expand_variables(query))
+                assert samples, query
+                for sample in samples:
+                    legend = re.sub(r"{{(\w+)}}", lambda match: sample["metric"].get(match[1], ""),
+                                    target["legendFormat"])
+                    value = float(sample["value"][1])
+                    assert math.isfinite(value), query
+                    panels.setdefault(panel["title"], {})[" ".join(legend.split())] = value
+                for name in re.findall(r"\$(\w+)", query):
+                    assert run_query(expand_variables(query, **{name: "other"})) == [], query
+        for variable in GRAFANA_DASHBOARD["templating"]["list"][1:]:
+            metric, label = re.findall(r"\w+", variable["query"])[1:]
+            assert {sample["metric"].get(label, "") for sample in run_query(metric)} == {
+                {"site": "north", "zone": "", "pool": "default", "model_version": "v7"}[label]}
+        status = cluster.send_request("GET", "/v1/sites/north/status?history=1").parse_json()
+
+    # A busy host only adds time.
+    parts = panels["Where a chunk's time goes"]
+    assert len(parts) == 7 and parts["decoding"] == 0
+    assert 0.04 <= parts["model"] < 0.2
+    assert 0.04 <= panels["Link time by site and zone"]["north"] < 0.2
+    assert 0.04 <= panels["Model time by version"]["p50 default v7"] < 0.2
+    assert 1 <= panels["Batch size"]["default v7"] <= 8
+    assert 2 <= panels["Pick cycle time"]["p50 default v7"] < 30
+    assert panels["Picks an hour"]["north"] > 0
+    assert panels["Brains, and those that the demand needs"]["serving default"] == 3
+    capacity = status["history"][0]["capacity"]
+    assert panels["Busy accelerators"]["mean default"] == pytest.approx(
+        capacity["busy_fraction"], abs=0.2)
+    assert panels["Demand and capacity"]["capacity default"] == pytest.approx(
+        capacity["capacity_hz"], rel=0.3)
