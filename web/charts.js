@@ -47,6 +47,15 @@ function createChart(description, limit, unit, endLabels, marks) {
 }
 
 /**
+ * @template {{time: string}} Item
+ * @param {Item[]} samples
+ * @param {(sample: Item) => number | null} getValue
+ */
+export function makePoints(samples, getValue) {
+  return samples.map((sample) => ({ time: Date.parse(sample.time), value: getValue(sample) }));
+}
+
+/**
  * Returns the chart and its legend, which shows the newest values.
  * @param {Series[]} allSeries Each has the same, non-empty, times.
  * @param {string} unit

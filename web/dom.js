@@ -4,6 +4,7 @@ const SVG_TAGS = new Set(["svg", "line", "path", "rect", "text", "title"]);
 const NUMBER_FORMAT = new Intl.NumberFormat("en-US", { maximumFractionDigits: 1 });
 const TIME_FORMAT = new Intl.DateTimeFormat("en-GB", { timeStyle: "medium" });
 const DATE_FORMAT = new Intl.DateTimeFormat("en-GB", { day: "numeric", month: "short" });
+const MAX_LISTED_NAME_COUNT = 8;
 
 /**
  * @param {string} tag
@@ -140,12 +141,16 @@ export function createLabel(tone, text) {
   return createElement("span", { class: `label ${tone}` }, text);
 }
 
+/** @param {string} time RFC 3339. The day is that of the browser's time zone. */
+export function isToday(time) {
+  return new Date(time).toDateString() === new Date().toDateString();
+}
+
 /** @param {string} time RFC 3339. It is shown in the browser's time zone. */
 export function createTime(time) {
   const date = new Date(time);
-  const isToday = date.toDateString() === new Date().toDateString();
   return createElement("time", { title: time },
-    `${isToday ? "" : DATE_FORMAT.format(date)} ${formatClock(date.getTime())}`);
+    `${isToday(time) ? "" : DATE_FORMAT.format(date)} ${formatClock(date.getTime())}`);
 }
 
 /** @param {number} unixMilliseconds */
@@ -164,6 +169,17 @@ export function formatNumber(value) {
  */
 export function formatCount(count, noun) {
   return `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+/**
+ * @param {string} noun
+ * @param {(string | number)[]} names Not empty.
+ */
+export function formatNames(noun, names) {
+  const omittedCount = names.length - MAX_LISTED_NAME_COUNT;
+  return `${noun}${names.length > 1 ? "s" : ""} ` +
+    names.slice(0, MAX_LISTED_NAME_COUNT).join(", ") +
+    (omittedCount > 0 ? ` and ${omittedCount} more` : "");
 }
 
 /** @param {number | null} rate */

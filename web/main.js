@@ -11,13 +11,17 @@ import {
 import { BACKGROUND, FOREGROUND, HEARTBEAT, readResource, startPolling } from "./resources.js";
 import { renderRobot, renderRobotFilters, renderRobots } from "./robot_views.js";
 import { getSelected, makeFragment } from "./selection.js";
-import { readSite } from "./site_model.js";
+import { readSite, readTimings } from "./site_model.js";
 import {
   renderAccessPoints, renderBrains, renderFallback, renderLatency, renderLedger, renderPicks,
   renderQueue, renderSummary,
 } from "./site_views.js";
-import { updateTaskForm } from "./task_form.js";
+import { clearOutcomes, updateTaskForm } from "./task_form.js";
 import { getSelectedState, renderTask, renderTaskFilters, renderTasks } from "./task_views.js";
+import {
+  renderBusyTime, renderDemand, renderPoolSizes, renderRobotTimings, renderSlowestRobots,
+  renderTaskTrace,
+} from "./timing_views.js";
 
 const PAGE_SIZE = 10;
 
@@ -54,9 +58,13 @@ function showSite(site) {
     "#queue": renderQueue,
     "#fallback": renderFallback,
     "#latency": renderLatency,
+    "#demand": renderDemand,
+    "#busy-time": renderBusyTime,
     "#brains": renderBrains,
     "#access-points": renderAccessPoints,
   });
+  showPanels(readTimings(site.name),
+    { "#pool-size": renderPoolSizes, "#slowest-robots": renderSlowestRobots });
   showPanels(site.ledger, { "#ledger": renderLedger });
   showPanels(readResource(makeSitePath(site.name, "tasks"), {
     state: getSelectedState(), after: getSelected("task_after"), limit: PAGE_SIZE,
@@ -86,6 +94,10 @@ function showDetails(site, role) {
   showPanels(resource, {
     "#details": (value, readTime) => taskId ? renderTask(value) : renderRobot(value, readTime),
   });
+  const trace = taskId ? readResource(`${path}/trace`, {}, FOREGROUND).value : null;
+  updateChildren(findElement("#task-trace"), trace === null ? [] : renderTaskTrace(trace));
+  updateChildren(findElement("#robot-timings"), taskId || resource.value === null
+    ? [] : renderRobotTimings(resource.value, readTimings(site).value));
   updateTaskForm(path, taskId ? resource.value : null, role);
   if (!dialog.open) {
     dialog.showModal();
@@ -171,6 +183,12 @@ function addSubmitHandler(selector, handleText) {
   });
 }
 
+function signOut() {
+  setToken(null);
+  clearOutcomes();
+  updatePage();
+}
+
 function closeDetails() {
   location.hash = makeFragment({ robot: null, task: null });
 }
@@ -178,17 +196,24 @@ function closeDetails() {
 addSubmitHandler("#sign-in", setToken);
 addSubmitHandler("#find-robot", (robot) => location.assign(makeFragment({ robot, task: null })));
 addSubmitHandler("#find-task", (task) => location.assign(makeFragment({ task, robot: null })));
-findElement("#sign-out").addEventListener("click", () => {
-  setToken(null);
-  updatePage();
-});
-// A URL can stay in the browser's history, so only a read token is passed to another brain.
+findElement("#sign-out").addEventListener("click", signOut);
+// Another brain's page cannot remove this page's token, so the token does not stay behind. A URL
+// can stay in the browser's history, so only a read token is passed on.
 findElement("#error").addEventListener("click", (event) => {
-  if (event.target instanceof HTMLAnchorElement && readAccess().value?.role === "read") {
+  if (event.target instanceof HTMLAnchorElement) {
     event.preventDefault();
-    location.assign(`${event.target.origin}/${makeFragment({ token: getToken() })}`);
+    const token = readAccess().value?.role === "read" ? getToken() : null;
+    const url = `${event.target.origin}/${makeFragment({ token })}`;
+    signOut();
+    location.assign(url);
   }
 });
+// The Back button can lead here from a sign-out on another brain.
+window.addEventListener("pageshow", (event) => event.persisted && signOut());
+if (performance.getEntriesByType("navigation").some((entry) =>
+  entry instanceof PerformanceNavigationTiming && entry.type === "back_forward")) {
+  setToken(null);
+}
 findElement("#close-details").addEventListener("click", closeDetails);
 dialog.addEventListener("cancel", closeDetails);
 window.addEventListener("hashchange", applySelection);

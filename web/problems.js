@@ -1,16 +1,22 @@
 // Derives what is wrong with a site, and what to do about it. docs/runbook.md has the full steps.
 
-import { formatCount, formatName, formatNumber, formatRate } from "./dom.js";
+import { formatCount, formatName, formatNames, formatNumber, formatRate } from "./dom.js";
+import { adviseOnFailedTasks } from "./failure_advice.js";
 import {
-  MIN_SAMPLE_COUNT, computeLinkCost, countRobots, getBrainCondition, getCurrentValue,
-  isReplicaReady,
+  MIN_SAMPLE_COUNT, RECENT_SAMPLE_COUNT, computeLinkCost, countRobots, getBrainCondition,
+  getCurrentValue, isReplicaReady, readTimings,
 } from "./site_model.js";
+import { findMainCause, findPool } from "./timing_model.js";
 
 // The most severe is first.
 export const TONES = ["bad", "warning", "unknown", "good"];
 const RUNNING_ROLES = ["leader", "follower", "candidate", "recovering"];
-const MAX_LISTED_NAME_COUNT = 8;
 const MAX_CONGESTION_PROBLEM_COUNT = 3;
+// Shares of the online arms' ticks. Roaming gaps stay below the first.
+const FALLBACK_WARNING_SHARE = 0.02;
+const FALLBACK_BAD_SHARE = 0.1;
+// Of the horizon. Chunks of a lower latency overlap enough to cover the loss of one.
+const MIN_HARMFUL_LATENCY = 0.25;
 /** @type {[string, Problem["tone"], string][]} */
 const BRAIN_ADVICE = [
   ["lost", "bad", "Arms move to other brains. Check the host, its network and its service."],
@@ -21,14 +27,24 @@ const BRAIN_ADVICE = [
 ];
 
 /**
- * @param {string} noun
- * @param {(string | number)[]} names Not empty.
+ * @param {LedgerStatus["replicas"]} replicas
+ * @param {number} runningCount
+ * @param {string} advice
+ * @returns {Problem}
  */
-function formatNames(noun, names) {
-  const omittedCount = names.length - MAX_LISTED_NAME_COUNT;
-  return `${noun}${names.length > 1 ? "s" : ""} ` +
-    names.slice(0, MAX_LISTED_NAME_COUNT).join(", ") +
-    (omittedCount > 0 ? ` and ${omittedCount} more` : "");
+function describeMissingLeader(replicas, runningCount, advice) {
+  const recoveringIds =
+    replicas.filter(({ role }) => role === "recovering").map(({ brain }) => brain);
+  const voterCount = runningCount - recoveringIds.length;
+  let text = `The ledger has no majority: ${runningCount} of ${replicas.length} replicas running.`;
+  if (2 * voterCount > replicas.length) {
+    text = "The ledger has enough voters, but they have elected no leader. If this lasts, check " +
+      "the network between the brains, and their disks.";
+  } else if (recoveringIds.length > 0) {
+    text = `The ledger has no majority: ${voterCount} of ${replicas.length} replicas can vote. ` +
+      `${formatNames("Brain", recoveringIds)}: no vote since a restart, until others answer.`;
+  }
+  return { key: "replicas", tone: "bad", selection: { panel: "ledger" }, text, advice };
 }
 
 /**
@@ -52,14 +68,15 @@ function findLedgerProblems({ leader, members, replicas }) {
         `${formatNames("brain", stalledIds)}.`,
     }];
   }
+  const advice = "Picking stops without a majority." +
+    (downIds.length > 0 ? ` Start or repair ${formatNames("brain", downIds)}.` : "") +
+    (runningIds.length > 0 ? ` Do not restart ${formatNames("brain", runningIds)}.` : "");
+  if (leader === null) {
+    return [describeMissingLeader(replicas, runningIds.length, advice)];
+  }
   return readyCount === replicas.length ? [] : [{
-    key: "replicas", tone: "warning", selection: { panel: "ledger" },
-    text: leader === null
-      ? `The ledger has ${runningIds.length} of ${replicas.length} replicas running.`
-      : `The ledger has ${readyCount} of ${replicas.length} replicas ready.`,
-    advice: "Picking stops without a majority." +
-      (downIds.length > 0 ? ` Start or repair ${formatNames("brain", downIds)}.` : "") +
-      (runningIds.length > 0 ? ` Do not restart ${formatNames("brain", runningIds)}.` : ""),
+    key: "replicas", tone: "warning", selection: { panel: "ledger" }, advice,
+    text: `The ledger has ${readyCount} of ${replicas.length} replicas ready.`,
   }];
 }
 
@@ -169,6 +186,67 @@ function findRobotProblems(status) {
   ];
 }
 
+/**
+ * @param {string} site
+ * @param {SiteStatus} status
+ * @returns {Problem[]}
+ */
+function findFallbackProblems(site, { history }) {
+  const samples = history.slice(-RECENT_SAMPLE_COUNT);
+  const share = samples.reduce((sum, sample) => sum + sample.fallback_ticks, 0) /
+    Math.max(samples.reduce((sum, sample) => sum + sample.ticks, 0), 1);
+  if (share < FALLBACK_WARNING_SHARE) {
+    return [];
+  }
+  // An arm also falls back while its chunks are fast, if they are lost or its brain refuses it.
+  const siteTimings = readTimings(site).value;
+  const slowRobot = siteTimings?.slowest_robots.find((robot) => robot.timings.fallback_ms > 0 &&
+    (robot.timings.parts.latency?.p90_ms || 0) >
+      MIN_HARMFUL_LATENCY * (findPool(siteTimings, robot)?.horizon_ms || 0));
+  const cause = slowRobot && findMainCause(slowRobot.timings.parts, "p90_ms");
+  return [{
+    key: "fallback", tone: share < FALLBACK_BAD_SHARE ? "warning" : "bad",
+    text: `Online arms are in fallback for ${Math.round(100 * share)}% of their ticks.`,
+    advice: slowRobot && cause
+      ? `Arm ${slowRobot.id} waits ${formatNumber(cause.durationMs)} ms for ${cause.name}. ` +
+        cause.advice
+      : "Open an arm to see why.",
+    selection: { panel: "slowest-robots" },
+  }];
+}
+
+/**
+ * @param {SiteStatus} status
+ * @returns {Problem[]}
+ */
+function findStandstillProblems(status) {
+  const { robots, tasks, history, hold } = status;
+  if (hold || history.length < MIN_SAMPLE_COUNT) {
+    return [];
+  }
+  const waitingText = tasks.queued > 0 ? `, and ${formatCount(tasks.queued, "task")} queued` : "";
+  if (robots.cloud === 0 && (tasks.queued > 0 || countRobots(robots) > robots.disabled)) {
+    const counts = Object.entries(robots).filter(([, count]) => count > 0)
+      .map(([mode, count]) => `${formatNumber(count)} ${formatName(mode)}`);
+    return [{
+      key: "standstill", tone: "bad", text: `No arm under cloud control${waitingText}.`,
+      advice: (counts.length > 0 ? `Arms: ${counts.join(", ")}.` : "No arm is enrolled.") +
+        (robots.disabled > 0 ? " To enable one again, run: fleetbrain robot enroll" : ""),
+      selection: { panel: "robots" },
+    }];
+  }
+  const samples = history.slice(-RECENT_SAMPLE_COUNT);
+  const isStill = samples.length === RECENT_SAMPLE_COUNT && tasks.assigned + tasks.started === 0 &&
+    samples.every(({ queued_tasks: queuedCount, picked_tasks: pickedCount }) =>
+      (queuedCount || 0) > 0 && pickedCount === tasks.picked);
+  const hasEligibleTask = tasks.queued > status.unassignable_tasks + status.retrying_tasks;
+  return isStill && (hasEligibleTask || status.suspended_robots >= robots.cloud) ? [{
+    key: "standstill", tone: "bad", text: `No arm at work${waitingText}.`,
+    advice: "Check that the arms are not suspended, and that their programs accept tasks.",
+    selection: { panel: "robots" },
+  }] : [];
+}
+
 /** @param {SiteStatus} status */
 function describeUnassignableTasks({ unassignable: [largest] }) {
   if (largest === undefined) {
@@ -184,7 +262,8 @@ function describeUnassignableTasks({ unassignable: [largest] }) {
  * @param {Site} site
  * @param {SiteStatus} status
  */
-function findTaskProblems({ today, hasRecentAlarm }, status) {
+function findTaskProblems({ name, today, hasRecentAlarm }, status) {
+  const failedCount = Math.min(today?.failed || 0, status.tasks.failed);
   return [
     ...describeCount(hasRecentAlarm ? status.alarms : 0, "task", {
       tone: "bad", text: "with an alarm.", selection: { state: "alarm", panel: "tasks" },
@@ -194,9 +273,9 @@ function findTaskProblems({ today, hasRecentAlarm }, status) {
       tone: "warning", text: "in doubt.", selection: { state: "in_doubt", panel: "tasks" },
       advice: "Bring the arm back online, or look at the item and settle the task.",
     }),
-    ...describeCount(Math.min(today?.failed || 0, status.tasks.failed), "task", {
+    ...describeCount(failedCount, "task", {
       tone: "warning", text: "failed today.", selection: { state: "failed", panel: "tasks" },
-      advice: "Correct the bin or the payload, then retry. One settled as failed needs a new id.",
+      advice: failedCount > 0 ? adviseOnFailedTasks(name) : "",
     }),
     ...describeCount(status.unassignable_tasks, "task", {
       tone: "warning", text: "that no arm can take.",
@@ -225,7 +304,8 @@ function findStatusProblems(site) {
       advice: site.status.error?.message || "Waiting for an answer.",
     }];
   }
-  const problems = [...findBrainProblems(status), ...findCongestionProblems(status),
+  const problems = [...findStandstillProblems(status), ...findBrainProblems(status),
+    ...findCongestionProblems(status), ...findFallbackProblems(site.name, status),
     ...findRobotProblems(status), ...findTaskProblems(site, status)];
   if (status.hold) {
     problems.unshift(describeHold(status.hold));

@@ -9,6 +9,8 @@ export const LOCAL_MODES = ["starting", "no_reply", "refused", "offline"];
 export const MODES = ["cloud", ...LOCAL_MODES, "disabled", "unknown"];
 // With this many samples, a leader has heard from every online arm and brain.
 export const MIN_SAMPLE_COUNT = 4;
+// A site's fallback and its progress are judged over this many.
+export const RECENT_SAMPLE_COUNT = 10;
 const CHART_SAMPLE_COUNT = 600;
 // An alarm stays on its task, and counts as a problem for this long.
 const ALARM_DURATION_MS = 24 * 3600000;
@@ -39,6 +41,14 @@ function mayHaveRecentAlarm(site) {
 }
 
 /**
+ * @param {string} site
+ * @returns {Resource<SiteTimings>}
+ */
+export function readTimings(site) {
+  return readResource(makeSitePath(site, "timings"), {}, BACKGROUND);
+}
+
+/**
  * @param {string} name
  * @param {boolean} isSelected
  * @returns {Site}
@@ -47,7 +57,7 @@ export function readSite(name, isSelected) {
   const path = makeSitePath(name, "status");
   const status = isSelected
     ? readResource(path, { history: CHART_SAMPLE_COUNT }, FOREGROUND, path)
-    : readResource(path, { history: MIN_SAMPLE_COUNT }, BACKGROUND, path);
+    : readResource(path, { history: RECENT_SAMPLE_COUNT }, BACKGROUND, path);
   const hasLeader = status.value !== null && status.error === null;
   return {
     name,

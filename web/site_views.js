@@ -1,6 +1,6 @@
 // The panels that show a whole site. Each function returns the children of its panel.
 
-import { createBarChart, createLineChart, createStackedBar } from "./charts.js";
+import { createBarChart, createLineChart, createStackedBar, makePoints } from "./charts.js";
 import {
   createElement, createLabel, createNote, createRow, createTable, createTile, formatName,
   formatNumber, formatRate,
@@ -55,14 +55,6 @@ export function renderSummary(status, today) {
     createTaskTile("Failed", tasks.failed, "warning", "failed"),
     createTaskTile("Alarms", status.alarms, "bad", "alarm"),
   ];
-}
-
-/**
- * @param {Sample[]} history
- * @param {(sample: Sample) => number | null} getValue
- */
-function makePoints(history, getValue) {
-  return history.map((sample) => ({ time: Date.parse(sample.time), value: getValue(sample) }));
 }
 
 /** @param {SiteStatus} status */
@@ -128,8 +120,9 @@ function createBrainRow(brain) {
     [brain.id, brain.pool === "default" ? null : brain.pool, brain.model_version]
       .filter((part) => part !== null && part !== undefined).join(" "),
     createLabel(BRAIN_TONES[condition], condition),
-    ...condition === "lost" ? ["-", "-", "-", "-"] : [
+    ...condition === "lost" ? ["-", "-", "-", "-", "-"] : [
       brain.load === null ? "-" : `${Math.round(100 * brain.load)}%`,
+      brain.busy_fraction === null ? "-" : `${Math.round(100 * brain.busy_fraction)}%`,
       formatService(brain.active_robots, brain.rate_hz),
       formatService(brain.idle_robots, brain.idle_rate_hz) +
         (brain.held_robots > 0 ? `, ${brain.held_robots} held` : ""),
@@ -193,7 +186,8 @@ export function renderBrains(status) {
     createRow(legend),
     ...renderPools(status),
     ...renderZones(status),
-    ...createExpandableTable("brains", ["Brain", "State", "Load", "Working", "Idle", "Shed"], rows),
+    ...createExpandableTable("brains",
+      ["Brain", "State", "Load", "Busy", "Working", "Idle", "Shed"], rows),
     createNote(`Demand ${formatNumber(Math.round(status.demand_hz))} Hz.`,
       status.rate_hz === null ? "" : ` Working arms get ${formatRate(status.rate_hz)} Hz.`,
       status.idle_rate_hz === null ? "" : ` Idle arms get ${formatRate(status.idle_rate_hz)} Hz.`),

@@ -1,20 +1,46 @@
 // The form that settles a task in doubt or retries a failed one.
 
 import { ApiError, fetchJson } from "./api.js";
-import { findElement, findInput, updateChildren } from "./dom.js";
+import { createElement, findElement, findInput, updateChildren } from "./dom.js";
 
 const form = /** @type {HTMLFormElement} */ (findElement("#task-form"));
 /** @typedef {{path: string, attempt: number, action: string}} Target */
 /** @type {Target | null} */
 let target = null;
 let shownPath = "";
-/** @type {Map<string, string>} By the task's path. Each stays until its task has been left. */
-const messages = new Map();
+/**
+ * By the task's path. A saved one stays until its task has been left, and any other until the user
+ * dismisses it or submits again.
+ * @type {Map<string, {text: string, isSaved: boolean}>}
+ */
+const outcomes = new Map();
 /** @type {Set<string>} The targets, as JSON, that have had a request with an unknown outcome. */
 const uncertainTargets = new Set();
 
-function showMessage() {
-  updateChildren(findElement("#task-result"), [new Text(messages.get(shownPath) || "")]);
+/**
+ * @param {string} path
+ * @param {string} text
+ */
+function createRefusalNotice(path, text) {
+  const [, site, , task] = path.split("/").map(decodeURIComponent);
+  return createElement("p", { class: "links", "data-key": path },
+    createElement("a", { href: `#${new URLSearchParams({ site, task })}` }, `Task ${task}`),
+    createElement("b", { class: "bad" }, text),
+    createElement("button", { type: "button", value: path }, "Dismiss"));
+}
+
+function showOutcomes() {
+  const outcome = outcomes.get(shownPath);
+  findElement("#task-result").className = outcome?.isSaved ? "good" : "bad";
+  updateChildren(findElement("#task-result"), outcome ? [new Text(outcome.text)] : []);
+  updateChildren(findElement("#refusals"), [...outcomes]
+    .filter(([path, { isSaved }]) => !isSaved && path !== shownPath)
+    .map(([path, { text }]) => createRefusalNotice(path, text)));
+}
+
+export function clearOutcomes() {
+  outcomes.clear();
+  showOutcomes();
 }
 
 /**
@@ -23,11 +49,11 @@ function showMessage() {
  * @param {string} role The token's.
  */
 export function updateTaskForm(path, task, role) {
-  if (path !== shownPath) {
-    messages.delete(shownPath);
-    shownPath = path;
+  if (path !== shownPath && outcomes.get(shownPath)?.isSaved) {
+    outcomes.delete(shownPath);
   }
-  showMessage();
+  shownPath = path;
+  showOutcomes();
   const isInDoubt = task?.state === "in_doubt";
   const action = task && getAction(task);
   const newTarget = task && action ? { path, attempt: task.attempt, action } : null;
@@ -55,11 +81,12 @@ function getAction(task) {
 }
 
 /**
+ * Returns null if the request is saved.
  * @param {Target} submittedTarget
  * @param {Task | ApiError} previousTask As read just before the request.
  * @param {Task | ApiError} result
  */
-function describeResult(submittedTarget, previousTask, result) {
+function describeRefusal(submittedTarget, previousTask, result) {
   const { action, attempt } = submittedTarget;
   const key = JSON.stringify(submittedTarget);
   let refusal = "the task has already been retried.";
@@ -70,7 +97,7 @@ function describeResult(submittedTarget, previousTask, result) {
     }
     refusal = result.message;
   } else if (action === "resolve" || (result.state === "queued" && result.attempt === attempt)) {
-    return `Saved, for attempt ${attempt}.`;
+    return null;
   }
   if (uncertainTargets.has(key)) {
     return `Refused, but your earlier request may have taken effect: ${refusal}`;
@@ -92,16 +119,25 @@ async function submitTaskForm(event) {
     return;
   }
   const { path, action, attempt } = submittedTarget;
-  messages.delete(path);
-  showMessage();
+  outcomes.delete(path);
+  showOutcomes();
   findInput("#task-submit").disabled = true;
+  // The form is reset if the dialog closes during the first request.
+  const reason = findInput("#task-reason").value || null;
+  const resolution = new FormData(form).get("resolution") || undefined;
   const previousTask = await fetchJson(path, {});
-  const result = await fetchJson(`${path}/${action}`,
-    { reason: findInput("#task-reason").value || null },
-    { attempt, resolution: new FormData(form).get("resolution") || undefined });
+  const result = await fetchJson(`${path}/${action}`, { reason }, { attempt, resolution });
   findInput("#task-submit").disabled = false;
-  messages.set(path, describeResult(submittedTarget, previousTask, result));
-  showMessage();
+  const refusal = describeRefusal(submittedTarget, previousTask, result);
+  outcomes.set(path,
+    { text: refusal ?? `Saved, for attempt ${attempt}.`, isSaved: refusal === null });
+  showOutcomes();
 }
 
 form.addEventListener("submit", submitTaskForm);
+findElement("#refusals").addEventListener("click", ({ target: element }) => {
+  if (element instanceof HTMLButtonElement) {
+    outcomes.delete(element.value);
+    showOutcomes();
+  }
+});

@@ -22,10 +22,42 @@ interface Brain {
   held_robots: number;
   shed_robots: number;
   load: number | null;
+  busy_fraction: number | null;
   rate_hz: number;
   idle_rate_hz: number;
   max_rate_hz: number | null;
   required_horizon_ms: number | null;
+}
+
+interface Capacity {
+  demand_hz: number; capacity_hz: number; busy_fraction: number | null; brains: number;
+}
+interface CapacityPeak extends Capacity { start: string }
+
+type Part =
+  "capture" | "uplink" | "decoding" | "queue" | "model" | "downlink" | "start_wait" | "latency";
+type Quantiles = Record<"p50_ms" | "p90_ms" | "p99_ms" | "max_ms", number>;
+type ChunkParts = Record<Part, Quantiles | null>;
+
+interface Timings {
+  duration_ms: number;
+  chunks: number;
+  fallback_ms: number;
+  max_missed_chunks: number;
+  parts: ChunkParts;
+}
+
+interface PoolTimings {
+  name: string;
+  horizon_ms: number;
+  typical_parts: ChunkParts;
+  capacity_peaks: CapacityPeak[];
+}
+
+interface SiteTimings {
+  slowest_robots:
+    { id: number; pool: string; access_point: string; owner: number | null; timings: Timings }[];
+  pools: PoolTimings[];
 }
 
 interface Sample {
@@ -38,6 +70,7 @@ interface Sample {
   fallback_ticks: number;
   turnaround_p50_ms: number;
   turnaround_p99_ms: number;
+  capacity: Capacity | null;
 }
 
 interface AccessPointLink {
@@ -52,6 +85,7 @@ interface AccessPointLink {
 }
 
 interface SiteStatus {
+  retrying_tasks: number;
   demand_hz: number;
   rate_hz: number | null;
   idle_rate_hz: number | null;
@@ -99,6 +133,16 @@ interface Attempt {
   resolution: string | null;
   reason: string | null;
   result: unknown;
+}
+
+interface AttemptTrace extends Attempt {
+  started_at: string | null;
+  owners: number[];
+  omitted_owners: number;
+  model_versions: string[];
+  steps: Record<"permit_requested_ms" | "permit_received_ms" | "grasped_ms" | "ended_ms",
+    number | null> | null;
+  timings: Timings | null;
 }
 
 interface Task {
@@ -179,6 +223,7 @@ interface Robot {
   quarantine_ends_in_ms: number | null;
   turnaround_ms: number | null;
   timeline: RobotEvent[];
+  timings: Timings | null;
 }
 
 interface RobotPage { robots: Robot[]; next: number | null }

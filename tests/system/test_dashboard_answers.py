@@ -1,5 +1,6 @@
 """What the dashboard tells an operator in an outage, a race or a restore must be true."""
 
+import re
 import signal
 from collections.abc import Callable
 from typing import Any
@@ -11,6 +12,12 @@ from fleet_run import FleetRun
 from local_cluster import SOURCE_DIRECTORY, LocalCluster, wait_until
 
 TASKS = "/v1/sites/north/tasks"
+IS_ON_TOP = """
+const element = document.querySelector(arguments[0]);
+const box = element.getBoundingClientRect();
+return [box.top + 2, box.bottom - 2].every(
+  (y) => document.elementFromPoint(box.left + box.width / 2, y) === element);
+"""
 
 
 @pytest.fixture
@@ -132,3 +139,116 @@ def test_notices_silence_after_a_clock_step(browser: Any, restored_cluster: Loca
 def test_names_the_unreported_arms(browser: Any, restored_cluster: LocalCluster) -> None:
     open_site(browser, restored_cluster)
     wait_for_text(browser, "#notices", "Arms 0, 1, 2: no report")
+
+
+def test_is_red_while_no_arm_can_work(browser: Any, cluster: LocalCluster) -> None:
+    open_site(browser, cluster)
+    with FleetRun(cluster, "north", robot_count=1, duration_s=600, tasks_per_robot_hour=0):
+        wait_for_text(browser, "#summary", "1 / 1")
+        wait_for_text(browser, "#sites", "north ok")
+    wait_for_text(browser, "#notices .bad", "No arm under cloud control. Arms: 1 offline.")
+    cluster.run_command("robot", "disable", "north", 0)
+    wait_for_text(browser, "#sites", "north ok")
+    cluster.run_command("task", "submit", "north", "a")
+    wait_for_text(browser, "#notices .bad", "and 1 task queued. Arms: 1 disabled.")
+    assert read_text(browser, "#sites .bad")
+
+
+@pytest.mark.parametrize("uses_link", [True, False])
+def test_sign_out_leaves_no_brain_signed_in(browser: Any, cluster: LocalCluster,
+                                            uses_link: bool) -> None:
+    open_site(browser, cluster)
+    wait_for_text(browser, "#brains", "3 serving")
+    if uses_link:
+        cluster.processes[0].send_signal(signal.SIGSTOP)
+        wait_for_text(browser, "#error", "brain 1")
+        browser.execute_script("document.querySelector('#error a').click()")
+        wait_until(lambda: browser.current_url.startswith(cluster.get_api_url(1)))
+        cluster.processes[0].send_signal(signal.SIGCONT)
+    else:
+        browser.get(cluster.get_api_url(1))
+    wait_for_text(browser, "#sign-in", "API token")
+    browser.find_element(CSS, "#token").send_keys(f"{cluster.token}\n")
+    browser.find_element(CSS, "#sign-out").click()
+    if uses_link:
+        browser.get(cluster.get_api_url(0))
+    else:
+        browser.back()
+    assert browser.current_url.startswith(cluster.get_api_url(0))
+    wait_for_text(browser, "#sign-in", "API token")
+    assert browser.execute_script("return sessionStorage.length") == 0
+
+
+def test_shows_a_refusal_that_arrives_after_the_dialog_has_closed(
+        browser: Any, restored_cluster: LocalCluster) -> None:
+    task = open_doubt(browser, restored_cluster)
+    set_polling(browser, False)
+    restored_cluster.run_command("task", "resolve", "north", task["id"], "failed")
+    restored_cluster.processes[0].send_signal(signal.SIGSTOP)
+    submit_form(browser)
+    browser.find_element(CSS, "#close-details").click()
+    wait_until(lambda: not read_text(browser, "dialog"))
+    restored_cluster.processes[0].send_signal(signal.SIGCONT)
+    wait_for_pattern(browser, "#refusals", f"Task {task['id']} Nothing changed: .*failed")
+    browser.find_element(CSS, "#refusals button").click()
+    assert read_text(browser, "#refusals") == ""
+
+
+def test_saves_a_settlement_whose_dialog_closes_first(browser: Any,
+                                                      restored_cluster: LocalCluster) -> None:
+    task = open_doubt(browser, restored_cluster)
+    restored_cluster.processes[0].send_signal(signal.SIGSTOP)
+    submit_form(browser)
+    browser.find_element(CSS, "#close-details").click()
+    wait_until(lambda: not read_text(browser, "dialog"))
+    restored_cluster.processes[0].send_signal(signal.SIGCONT)
+    wait_until(lambda: read_json(restored_cluster, f"tasks/{task['id']}")["state"] == "picked")
+    assert read_json(restored_cluster, "audit")["entries"][-1]["reason"] == "checked"
+
+
+@pytest.mark.parametrize("is_refused", [True, False])
+def test_shows_the_answer_to_a_settlement_on_a_phone(browser: Any, restored_cluster: LocalCluster,
+                                                     is_refused: bool) -> None:
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride",
+                            {"width": 360, "height": 560, "deviceScaleFactor": 1, "mobile": True})
+    task = open_doubt(browser, restored_cluster)
+    set_polling(browser, False)
+    if is_refused:
+        restored_cluster.run_command("task", "resolve", "north", task["id"], "failed")
+    submit_form(browser)
+    wait_for_text(browser, "#task-result", "Nothing changed" if is_refused else "Saved")
+    assert browser.execute_script(IS_ON_TOP, "#task-result")
+    red, green = map(int, re.findall(
+        r"\d+", browser.find_element(CSS, "#task-result").value_of_css_property("color"))[:2])
+    assert (red > green) == is_refused
+
+
+def test_says_that_a_restarted_replica_has_no_vote(browser: Any, cluster: LocalCluster) -> None:
+    cluster.run_command("task", "submit", "north", "a")
+    cluster.stop_brain(2)
+    cluster.stop_brain(1)
+    cluster.start_brain(1)
+    open_site(browser, cluster)
+    wait_for_pattern(browser, "#notices .bad[data-key=replicas]",
+                     r"no majority: 1 of 3 replicas can vote. Brain 1: no vote .* repair brain 2")
+    assert "2 of 3" not in read_text(browser, "#notices")
+
+
+@pytest.mark.parametrize("has_broken_grippers", [True, False])
+def test_tells_broken_grippers_from_a_bad_bin(browser: Any, cluster: LocalCluster,
+                                              has_broken_grippers: bool) -> None:
+    with FleetRun(cluster, "north", robot_count=2, duration_s=600, tasks_per_robot_hour=0,
+                  failure_fraction=int(has_broken_grippers)) as run:
+        run.wait_for_phase("measuring")
+        for robot_id in range(2):
+            cluster.run_command("task", "submit", "north", f"fleetsim-a{robot_id}",
+                                "--payload", "null" if has_broken_grippers else '"ungraspable"')
+        wait_until(lambda: read_json(cluster, "status")["tasks"]["failed"] == 2, timeout_s=200)
+        for robot_id in range(0 if has_broken_grippers else 2):
+            cluster.run_command("task", "submit", "north", f"fleetsim-b{robot_id}",
+                                "--robot", robot_id)
+        open_site(browser, cluster)
+        wait_for_text(browser, "#notices",
+                      "on several tasks" if has_broken_grippers else "Correct the bin")
+        assert ("gripper" in read_text(browser, "#notices")) == has_broken_grippers
+        assert ("bin" in read_text(browser, "#notices")) != has_broken_grippers

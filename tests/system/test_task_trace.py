@@ -42,7 +42,7 @@ def test_trace_follows_a_pick_through_the_loss_of_its_owner_and_its_leader(
     cluster.edit_config("max_batch = 8", 'max_batch = 8\nversion = "v7"')
     cluster.bootstrap_brains()
     cluster.start_brains()
-    client = Client([cluster.get_api_url(brain_id) for brain_id in range(5)], cluster.token, "north")
+    client = Client(list(map(cluster.get_api_url, range(5))), cluster.token, "north")
     with client, FleetRun(cluster, "north", robot_count=1, duration_s=600, tasks_per_robot_hour=0,
                           wifi_delay_ms=20) as run:
         run.wait_for_phase("measuring")

@@ -35,6 +35,9 @@ class ChunkSession {
   [[nodiscard]] const DeliveryMonitor& get_deliveries() const { return deliveries_; }
   // The robot's own input, and not its link, keeps it from sending requests.
   [[nodiscard]] bool lacks_input() const { return refusal_.has_send_error() && !is_link_stalled_; }
+  [[nodiscard]] Duration get_min_round_trip() const {
+    return get_round_trips().get_min_round_trip();
+  }
   // High quantiles; 0 if unknown.
   [[nodiscard]] Duration get_round_trip() const { return timing_.get_round_trip(); }
   [[nodiscard]] Duration get_turnaround() const { return timing_.get_turnaround(); }

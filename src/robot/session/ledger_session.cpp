@@ -357,6 +357,12 @@ void LedgerSession::encode_sync_request(RobotTime now, proto::SyncRequest& reque
   request.mutable_link()->set_path_fault(fault);
   context_.message_sender.fill_link_report(
       now, !chunks_.lacks_input() && fault == proto::PATH_FAULT_NONE, *request.mutable_link());
+  // On such a route a brain refuses requests for their deadline, however fast it is.
+  if (fault == proto::PATH_FAULT_NONE && reported_state_.session_state != SessionState::kCloud &&
+      chunks_.get_min_round_trip() - 1us * request.link().queueing_delay_us() >
+          context_.options.horizon / 2) {
+    request.mutable_link()->set_path_fault(proto::PATH_FAULT_DELAY);
+  }
   context_.attempts.fill_sync_request(now, request);
   if (request.has_current_attempt()) {
     attempt_sync_id_ = newest_sync_id_;
