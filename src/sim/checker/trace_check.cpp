@@ -64,7 +64,7 @@ std::string compare_trace(const RobotHistory& robot, const TraceReadEvent& trace
     return fmt::format("{} ms of fallback, not {}", trace.fallback / 1ms, fallback / 1ms);
   }
   // The chunks that ran and those that arrived bound the ones that the session accepted.
-  const Interval outer_interval{interval.start - kEdgeTime, interval.end + kEdgeTime};
+  const Interval outer_interval{interval.start - kEdgeTime, interval.end + tolerance};
   std::set<std::uint32_t> arrived_brains;
   std::set<std::uint32_t> run_brains;
   std::set<std::uint64_t> run_sequences;
@@ -79,7 +79,7 @@ std::string compare_trace(const RobotHistory& robot, const TraceReadEvent& trace
   for (const TickRunEvent& run : robot.events.tick_runs) {
     if (const Exchange* exchange = robot.find_exchange(run.sequence);
         exchange != nullptr && interval.contains_time(exchange->request.time) &&
-        run.time < interval.end - kEdgeTime) {
+        run.time < interval.end - tolerance) {
       run_brains.insert(exchange->request.brain);
       run_sequences.insert(run.sequence);
     }
