@@ -173,6 +173,7 @@ def create_end_to_end_jobs() -> Iterator[Job]:
             ("real_run", "build/release/bin/fleetsim run scenarios/small.toml --output out/small"),
             ("packages", "scripts/test_installation.sh packages"),
             ("python", "scripts/test_python_package.sh"),
+            ("kubernetes", "scripts/test_kubernetes.sh"),
             ("physics", "examples/physics_arm/run.sh")):
         yield Job(stage, command.split(), [BUILD], has_own_cores=True, core_count=6)
 
