@@ -55,6 +55,7 @@ LedgerShard::LedgerShard(VirtualContext& context, HistoryWriter& history)
 
 void LedgerShard::run_window(ThreadPool& threads) {
   const Duration window_end = context_.network.window_end;
+  trace_peer_traffic();
   if (lanes_.size() == 1) {
     run_lane(0, window_end);
     return;
@@ -71,6 +72,19 @@ void LedgerShard::run_window(ThreadPool& threads) {
         audit_commit(machine, event);
       }
       lane.commits.clear();
+    }
+  }
+}
+
+void LedgerShard::trace_peer_traffic() {
+  if (context_.trace == nullptr || get_time() < traffic_trace_time_) {
+    return;
+  }
+  traffic_trace_time_ += PeerTraffic::kInterval;
+  for (std::uint32_t machine = 0; machine < machines_.size(); ++machine) {
+    const std::string summary = machines_[machine].traffic.take_summary();
+    if (machines_[machine].process) {
+      context_.write_trace(get_time(), fmt::format("machine={} {}", machine, summary));
     }
   }
 }
@@ -193,6 +207,9 @@ void LedgerShard::post_to_brain(std::uint32_t machine, BrainEvent event) {
 
 void LedgerShard::send_peer_message(std::uint32_t machine, std::uint32_t receiver,
                                     proto::PeerMessage message) {
+  if (context_.trace != nullptr) {
+    machines_[machine].traffic.record_message(message);
+  }
   Random& random = get_lane(machine).random;
   const VirtualSettings& settings = context_.scenario.virtual_time;
   const std::optional<Duration> wan_delay =

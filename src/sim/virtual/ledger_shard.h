@@ -12,6 +12,7 @@
 #include "sim/history/history.h"
 #include "sim/virtual/commit_auditor.h"
 #include "sim/virtual/ledger_process.h"
+#include "sim/virtual/peer_traffic.h"
 #include "sim/virtual/thread_pool.h"
 #include "sim/world/fault_plan.h"
 #include "sim/world/partition_set.h"
@@ -104,6 +105,7 @@ class LedgerShard {
     std::map<SiteId, proto::RecoveryRecord> recovery_records;
     std::map<SiteId, std::set<KeyRevocation>> revocations;
     std::map<SiteId, HistoryRecords> history_records;
+    PeerTraffic traffic;
   };
 
   struct alignas(64) Lane {
@@ -118,6 +120,7 @@ class LedgerShard {
   Lane& get_lane(std::uint32_t machine) {
     return lanes_[context_.network.get_ledger_lane(machine)];
   }
+  void trace_peer_traffic();
   void run_lane(std::size_t lane_index, Duration end_time);
   void audit_commit(std::uint32_t machine, const CommitEvent& event);
   void dispatch_event(LedgerEvent event);
@@ -133,6 +136,7 @@ class LedgerShard {
   VirtualContext& context_;
   HistoryWriter& history_;
   std::vector<Lane> lanes_;
+  Duration traffic_trace_time_ = PeerTraffic::kInterval;
   std::vector<Machine> machines_;
   PartitionSet partitions_;
   CommitAuditor auditor_;
