@@ -16,7 +16,7 @@ constexpr int kWindowCount = 4;
 constexpr Duration kShortWindow = 4s;
 constexpr Duration kLongWindow = 8s;
 // Of the standard deviation of one sample: a smaller rise between two windows counts as none.
-constexpr double kNoiseFraction = 0.3;
+constexpr double kNoiseFraction = 0.7;
 // What an autoscaler adds to the start delay: its polling interval, and that of its metrics.
 constexpr Duration kReactionDelay = 5s;
 // A zone that is unreachable for longer is replaced. A shorter outage is over before a brain
@@ -103,6 +103,10 @@ std::optional<double> ScalingAdvisor::compute_mean_demand(BrainTime begin, Brain
 }
 
 double ScalingAdvisor::compute_trend(BrainTime now, Duration window, double rate_hz) const {
+  // The mean of a partial window is as noisy as a single sample.
+  if (samples_.empty() || now - samples_.front().time < kWindowCount * window - window / 2) {
+    return 0;
+  }
   std::array<double, kWindowCount> means_hz{};  // The newest first.
   for (int index = 0; index < kWindowCount; ++index) {
     const auto mean_hz = compute_mean_demand(now - (index + 1) * window, now - index * window);
@@ -113,12 +117,15 @@ double ScalingAdvisor::compute_trend(BrainTime now, Duration window, double rate
   }
   // The number of working robots varies as a Poisson count does.
   const double noise_hz = kNoiseFraction * std::sqrt(means_hz.front() * rate_hz);
-  double increase_hz = (means_hz.front() - means_hz.back()) / (kWindowCount - 1);
-  for (int index = 1; index < kWindowCount; ++index) {
-    increase_hz = std::min(
-        increase_hz, (kWindowCount - 1) * (means_hz.at(index - 1) - means_hz.at(index) - noise_hz));
+  std::array<double, kWindowCount - 1> rises_hz{};
+  for (std::size_t index = 0; index < rises_hz.size(); ++index) {
+    rises_hz.at(index) = means_hz.at(index) - means_hz.at(index + 1);
   }
-  return std::max(increase_hz, 0.0) / to_seconds(window);
+  // The median, because a step can account for the largest.
+  std::ranges::sort(rises_hz);
+  const double rise_hz = std::min(rises_hz.at(rises_hz.size() / 2),
+                                  (kWindowCount - 1) * (rises_hz.front() - noise_hz));
+  return std::max(rise_hz, 0.0) / to_seconds(window);
 }
 
 // An autoscaler keeps the highest recent count, and so pays for every peak of the noise. The quick

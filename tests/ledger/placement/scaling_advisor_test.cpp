@@ -24,6 +24,17 @@ TEST_F(ScalingAdvisorTest, DesiresTheOverflowAndTakesNoStepForATrend) {
   EXPECT_EQ(get_desired_count("edge"), 0);
 }
 
+TEST_F(ScalingAdvisorTest, TakesNoStepWithSmallRisesForATrend) {
+  join_brains({"region", 30ms}, 10);
+  run_for(2s);
+  robot_demand_hz = 8;
+  for (int second = 0; second < 40; ++second) {
+    robot_demand_hz += 0.04F;
+    run_for(1s);
+    EXPECT_LT(get_desired_count("region"), count_required_brains() + 0.2);
+  }
+}
+
 TEST_F(ScalingAdvisorTest, ExtrapolatesARiseOverTheStartDelay) {
   join_brains({"region", 30ms}, 10);
   for (int second = 0; second < 40; ++second) {
