@@ -25,7 +25,7 @@ class BrainCore::Implementation {
       : channels(environment),
         isolation(environment, SecureRandom(random_seed).draw_integer()),
         scheduler(now, config, brain_id, cluster_secrets, channels, robots, isolation, environment),
-        ledger_link(brain_id, channels, isolation, environment),
+        ledger_link(brain_id, channels, robots, isolation, environment),
         next_report_time(now),
         next_sweep_time(now),
         last_event_time(now) {

@@ -110,6 +110,7 @@ struct RobotService {
   ServiceState state = ServiceState::kAbsent;
   BrainTime state_time;
   BrainTime last_request_time;
+  BrainTime evacuation_end_time = BrainTime::min();  // See LoadReportReply.requests_evacuation.
   RobotDemand demand;
   RobotTiming timing;
   // From the observation of its newest chunk to the expiry, which a short trajectory advances.

@@ -163,7 +163,7 @@ void ReplySender::fill_schedule(BrainTime now, const RequestContext& request_con
   state_.planner.fill_schedule(request_context, service, schedule);
   if (!state_.can_serve(now)) {
     schedule.set_handover(proto::RequestSchedule::HANDOVER_REQUIRED);
-  } else if ((service.state == ServiceState::kShed ||
+  } else if ((service.state == ServiceState::kShed || now < service.evacuation_end_time ||
               state_.admission.should_evict(now, service)) &&
              may_offer_move(now)) {
     schedule.set_handover(proto::RequestSchedule::HANDOVER_IF_CAPACITY);

@@ -11,6 +11,8 @@ namespace fleetbrain {
 namespace {
 
 constexpr Duration kRequestTimeout = 2s;
+// Outlasts two retransmissions of the next reply.
+constexpr Duration kEvacuationLifetime = 4 * kLoadReportInterval;
 constexpr std::size_t kMaxDelayedCallCount = 64;  // Of one site.
 
 bool is_urgent_reply(const proto::SyncReply& reply, bool has_attempt) {
@@ -257,6 +259,13 @@ void LedgerLink::handle_report_reply(BrainTime now, std::uint64_t request_id, Si
   site.placed = {reply.placed_robot_count(), reply.placed_demand_hz()};
   site.placed_expiry = now + kRequestTimeout;
   isolation_.merge_quarantines(now, site_id, reply);
+  if (reply.requests_evacuation()) {
+    for (const auto& [robot_id, source] : site.call_sources) {
+      if (RobotEntry* robot = robots_.find_robot(make_robot_key(site_id, RobotId{robot_id}))) {
+        robot->service.evacuation_end_time = now + kEvacuationLifetime;
+      }
+    }
+  }
   // Version 0 is the empty list, which replaces a restored one.
   if (reply.revocation_version() != site.revocation_version || site.revocation_version == 0) {
     site.revocation_version = reply.revocation_version();

@@ -16,10 +16,11 @@ namespace fleetbrain {
 // A brain's traffic with the site ledgers: its robots' calls, and its own load reports.
 class LedgerLink {
  public:
-  LedgerLink(BrainId brain_id, ShardLink& channels, FaultIsolation& isolation,
+  LedgerLink(BrainId brain_id, ShardLink& channels, RobotTable& robots, FaultIsolation& isolation,
              BrainEnvironment& environment)
       : brain_id_(brain_id),
         channels_(channels),
+        robots_(robots),
         isolation_(isolation),
         environment_(environment) {}
 
@@ -84,6 +85,7 @@ class LedgerLink {
   std::string model_version_;
   double nominal_rate_hz_ = 0;
   ShardLink& channels_;
+  RobotTable& robots_;
   FaultIsolation& isolation_;
   BrainEnvironment& environment_;
   SiteSelector site_selector_;

@@ -38,7 +38,8 @@ const BrainView* draw_target(BrainTime now, const PoolView& pool, const JointCom
     const double cost = compute_move_cost(brain, is_urgent);
     const BrainHealth health = PoolView::get_health(now, brain);
     const bool is_eligible =
-        is_urgent ? is_valid_pair(source, brain) : brain.zone_index == source.zone_index;
+        !pool.get_zones()[brain.zone_index].is_evacuating() &&
+        (is_urgent ? is_valid_pair(source, brain) : brain.zone_index == source.zone_index);
     if (is_eligible && cost < level && health <= worst_health && brain.id != excluded &&
         joints.is_compatible(brain) && exceeds_hysteresis(pool, source, brain, is_urgent)) {
       const bool is_risky =

@@ -23,6 +23,7 @@ struct RobotRecord {
   std::uint32_t owner_rack = 0;  // As counted in the standby's standby_counts_by_rack.
   BrainTime next_move_time;
   BrainTime move_advice_expiry = BrainTime::min();
+  std::optional<BrainId> abandoned_owner;  // Left without advice since the last decision.
   JointCompatibility joints;
 };
 
@@ -53,6 +54,7 @@ class Placement::Implementation {
     proto::LoadReportReply reply;
     reply.set_placed_robot_count(placed_count);
     reply.set_placed_demand_hz(static_cast<float>(placed_count * pool_.get_robot_demand_hz()));
+    reply.set_requests_evacuation(pool_.get_zones()[brain.zone_index].is_evacuating());
     reply.set_needs_brain(!brain.is_in_subset && (brain.has_leases() || pool_.lacks_capacity(now)));
     return reply;
   }
@@ -89,6 +91,7 @@ class Placement::Implementation {
       robot.next_move_time = now + kMinOwnershipDuration;
       if (robot.brains.owner && brains.owner && now >= robot.move_advice_expiry) {
         pool_.record_departure(now, *robot.brains.owner);
+        robot.abandoned_owner = robot.brains.owner;
       }
       robot.move_advice_expiry = BrainTime::min();
     }
@@ -101,6 +104,10 @@ class Placement::Implementation {
                                      const FailureReport& failure_report) {
     pool_.refresh_loads(now);
     const RobotBrains brains = robots_[robot_id].brains;
+    const auto abandoned_owner = std::exchange(robots_[robot_id].abandoned_owner, std::nullopt);
+    if (failure_report.has_path_fault && brains.owner) {
+      pool_.record_path_fault(now, abandoned_owner.value_or(*brains.owner));
+    }
     JointCompatibility& joints = robots_[robot_id].joints;
     // An owner that has restarted in another pool refuses the robot, and no longer reports here.
     if (failure_report.has_joint_mismatch && brains.owner &&
@@ -344,7 +351,9 @@ class Placement::Implementation {
                               std::optional<BrainId> excluded) {
     RobotRecord& robot = robots_[robot_id];
     const BrainView& source = pool_.get_brain(now, *robot.brains.owner);
-    if (!is_urgent && now >= robot.next_move_time && draw_zone_departure(pool_, source, random_)) {
+    if (!is_urgent &&
+        (now >= robot.next_move_time || pool_.get_zones()[source.zone_index].is_evacuating()) &&
+        draw_zone_departure(pool_, source, random_)) {
       if (source.is_home()) {
         return advise_move(now, robot_id, draw_overflow_target(now, pool_, robot.joints, random_));
       }

@@ -26,6 +26,8 @@ struct FailureReport {
   bool is_refused = false;          // The owner answers with go_local.
   bool has_joint_mismatch = false;  // That refusal's reason.
   bool is_served = false;           // The robot runs the owner's chunks.
+  // The path to the owner, or to the one that the robot has just left, passes probes but no chunks.
+  bool has_path_fault = false;
   std::optional<BrainId> forwarding_brain;  // The brain through which the report came.
 
   [[nodiscard]] bool is_empty() const {
@@ -55,7 +57,7 @@ class Placement {
   ~Placement();
 
   void update_config(BrainTime now, const std::shared_ptr<const ClusterConfig>& config);
-  // Returns a reply with placed_robot_count, placed_demand_hz and needs_brain.
+  // Returns a reply with placed_robot_count, placed_demand_hz, needs_brain and requests_evacuation.
   proto::LoadReportReply handle_load_report(BrainTime now, const proto::LoadReport& report);
   // Returns a reply with needs_brain.
   proto::LoadReportReply handle_capacity_offer(BrainTime now);

@@ -135,8 +135,8 @@ void PoolView::record_report(BrainTime now, const proto::LoadReport& report) {
   if (brain.report && brain.report->can_serve() && !report.can_serve() && !report.is_draining()) {
     brain.suspect_until = now + kSuspicionDuration;
   }
-  if (brain.report && is_report_overdue(now, brain)) {
-    zones_[brain.zone_index].late_report_times.push_back(now);
+  if (brain.report && !is_lost(now, brain)) {
+    zones_.record_report(brain.zone_index, is_report_overdue(now, brain));
   }
   brain.report = report;
   brain.report_time = now;

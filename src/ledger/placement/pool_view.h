@@ -83,6 +83,10 @@ class PoolView {
   void count_placed_robot(BrainTime now, BrainId owner_id, int change);
   // A robot has left its owner without advice to do so.
   void record_departure(BrainTime now, BrainId owner_id);
+  // A robot has reported that its path to the brain delivers no chunks.
+  void record_path_fault(BrainTime now, BrainId brain_id) {
+    zones_[get_brain(now, brain_id).zone_index].path_fault_times.push_back(now);
+  }
 
   // Adds the brain if it is unknown, which invalidates references to other brains.
   BrainView& get_brain(BrainTime now, BrainId brain_id);

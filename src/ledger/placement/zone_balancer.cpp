@@ -47,7 +47,7 @@ bool draw_zone_departure(const PoolView& pool, const BrainView& source, Random& 
       excess_count <= count_tolerated_robots(pool, zone)) {
     return false;
   }
-  if (zone.is_lossy && zone.allotted_hz <= 0) {
+  if (zone.is_evacuating()) {
     return true;
   }
   // The robots of the zone's fuller brains leave first, which saves moves within the zone.

@@ -9,9 +9,30 @@ namespace {
 constexpr Duration kEmptyZoneLifetime = 1h;
 // A zone overtakes another only with a round trip below this fraction of the other's.
 constexpr double kReorderingFraction = 0.75;
-constexpr Duration kLossWindow = 3s;
-// One interruption makes one report of each brain late. This many more indicate a lasting loss.
-constexpr int kExcessLateReportCount = 4;
+// A CUSUM test. A late report adds 1 to the score, which so rises above 9% of late reports.
+constexpr double kPunctualReportScore = -0.1;
+constexpr double kLossyScore = 4;
+constexpr double kMaxLateReportScore = 2 * kLossyScore;
+// Each robot syncs once in this time, so it counts about once.
+constexpr Duration kPathFaultWindow = 1s;
+constexpr Duration kPathFailureDuration = 3s;
+constexpr std::size_t kMinPathFaultCount = 3;
+constexpr double kMinPathFaultFraction = 0.02;
+// A fault of the site's own network shows in the home zone too.
+constexpr double kMinPathFaultRatio = 4;
+
+// A robot that has reported a fault has usually left the zone.
+double compute_path_fault_fraction(const ZoneView& zone) {
+  const auto fault_count = static_cast<double>(zone.path_fault_times.size());
+  return fault_count / std::max(zone.placed_count + fault_count, 1.0);
+}
+
+bool has_failed_paths(const ZoneView& zone, const ZoneView& home) {
+  const double fraction = compute_path_fault_fraction(zone);
+  return (zone.path_fault_times.size() >= kMinPathFaultCount || fraction >= 0.5) &&
+         fraction >= std::max(kMinPathFaultFraction,
+                              kMinPathFaultRatio * compute_path_fault_fraction(home));
+}
 
 bool is_clearly_nearer(const ZoneView& zone, const ZoneView& other) {
   return zone.round_trip > 0s &&
@@ -73,16 +94,28 @@ void ZoneTable::sort_zones() {
   }
 }
 
-// Late reports from the home zone mean that the leader itself is slow.
+void ZoneTable::record_report(std::size_t zone_index, bool is_late) {
+  double& score = zones_[zone_index].late_report_score;
+  score = std::clamp(score + (is_late ? 1 : kPunctualReportScore), 0.0, kMaxLateReportScore);
+}
+
 void ZoneTable::detect_losses(BrainTime now) {
-  const auto has_late_reports = [](const ZoneView& zone, double fraction) {
-    return static_cast<double>(zone.late_report_times.size()) >=
-           fraction * (zone.totals.brain_count + kExcessLateReportCount);
-  };
+  // Late reports from the home zone mean that the leader itself is slow.
+  const bool is_leader_slow = zones_[kHomeIndex].late_report_score > kLossyScore / 4;
   for (ZoneView& zone : zones_) {
-    std::erase_if(zone.late_report_times, [&](BrainTime time) { return now - time > kLossWindow; });
-    zone.is_lossy = !zone.is_home && !has_late_reports(zones_[kHomeIndex], 0.5) &&
-                    has_late_reports(zone, zone.is_lossy ? 0.5 : 1);
+    zone.late_report_score = is_leader_slow && !zone.is_home ? 0 : zone.late_report_score;
+    std::erase_if(zone.path_fault_times,
+                  [&](BrainTime time) { return now - time > kPathFaultWindow; });
+    if (has_failed_paths(zone, zones_[kHomeIndex])) {
+      zone.path_failure_end_time = now + kPathFailureDuration;
+    }
+    const bool has_failed = now < zone.path_failure_end_time;
+    // Only robots can show that the failure has ended, so few of them return at first.
+    if (has_failed) {
+      zone.move_limiter.restart_slow_start(now);
+    }
+    zone.is_lossy = !zone.is_home &&
+                    (has_failed || zone.late_report_score >= (zone.is_lossy ? 1 : kLossyScore));
   }
 }
 

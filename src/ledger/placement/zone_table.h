@@ -23,6 +23,8 @@ class ZoneTable {
   std::size_t add_zone(BrainTime now, std::string_view name);
   // Zeroes the sums of each zone, and forgets a zone that has had no brain for a long time.
   void reset_totals(BrainTime now);
+  // A report is late if TCP had to retransmit it.
+  void record_report(std::size_t zone_index, bool is_late);
   // Call both once the sums are complete.
   void sort_zones();
   void detect_losses(BrainTime now);

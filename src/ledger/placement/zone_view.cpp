@@ -52,6 +52,11 @@ void MoveLimiter::record_failure(BrainTime now) {
   token_count_ = 0;
 }
 
+void MoveLimiter::restart_slow_start(BrainTime now) {
+  record_failure(now);
+  rate_hz_ = kMinRateHz;
+}
+
 void MoveLimiter::record_move() {
   token_count_ -= 1;
   rate_hz_ += kRateIncreaseHz;

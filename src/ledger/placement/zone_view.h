@@ -34,6 +34,7 @@ struct BrainTotals {
 class MoveLimiter {
  public:
   void record_failure(BrainTime now);
+  void restart_slow_start(BrainTime now);
   [[nodiscard]] bool allows_move(BrainTime now);
   void record_move();
   [[nodiscard]] double get_rate_hz(BrainTime now);
@@ -63,9 +64,12 @@ struct ZoneView {
   double allotted_hz = 0;      // The part of this site's demand that the zone should carry.
   double max_allotted_hz = 0;  // What move_limiter lets it reach soon.
   MoveLimiter move_limiter;
-  std::deque<BrainTime> late_report_times;  // Of the last few seconds.
+  double late_report_score = 0;            // See ZoneTable::record_report.
+  std::deque<BrainTime> path_fault_times;  // Of the robots' recent reports.
+  BrainTime path_failure_end_time = BrainTime::min();
   bool is_lossy = false;  // Its link loses packets, so it is used only to prevent shedding.
 
+  [[nodiscard]] bool is_evacuating() const { return is_lossy && allotted_hz <= 0; }
   // The zone's load once it carries allotted_hz.
   [[nodiscard]] double get_allotted_load() const {
     return totals.capacity_hz > 0 ? (allotted_hz + totals.other_demand_hz) / totals.capacity_hz : 0;

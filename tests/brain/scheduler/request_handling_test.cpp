@@ -323,6 +323,27 @@ TEST_F(RequestHandlingTest, StopsReplyingToRevokedKey) {
   EXPECT_TRUE(robot.replies.empty());
 }
 
+TEST_F(RequestHandlingTest, LeadersEvacuationRequestReachesTheRobotWithItsChunks) {
+  const auto get_handover = [&] { return robot.replies.back().chunk().schedule().handover(); };
+  robot.is_running = true;
+  proto::UplinkMessage message;
+  message.mutable_sync_request();
+  send_message(robot, message);
+  run_for(500ms);
+  EXPECT_EQ(get_handover(), proto::RequestSchedule::HANDOVER_NONE);
+  proto::LedgerResponse response;
+  response.mutable_load_report_reply()->set_requests_evacuation(true);
+  for (const auto& [request_id, request] : std::exchange(ledger_requests, {})) {
+    if (request.has_load_report()) {
+      core->handle_ledger_response(now, request_id, response);
+    }
+  }
+  run_for(200ms);
+  EXPECT_EQ(get_handover(), proto::RequestSchedule::HANDOVER_IF_CAPACITY);
+  run_for(2s);
+  EXPECT_EQ(get_handover(), proto::RequestSchedule::HANDOVER_NONE);
+}
+
 TEST_F(RequestHandlingTest, HighestRestoredRevocationAppliesWithoutALeader) {
   core->restore_revocation(SiteId{}, RobotId{}, 1);
   core->restore_revocation(SiteId{}, RobotId{}, 0);

@@ -64,18 +64,25 @@ void ZoneHarness::send_reports() {
       announcement.set_robot_port(1);
       announcement.set_reply_age_ms(static_cast<std::uint32_t>(brain.reply_age / 1ms));
     }
-    placement.handle_load_report(now, report);
+    evacuating_ids.erase(brain_id);
+    if (placement.handle_load_report(now, report).requests_evacuation()) {
+      evacuating_ids.insert(brain_id);
+    }
   }
 }
 
 void ZoneHarness::sync_robot(std::uint32_t index) {
   RobotBrains& robot = robots[index];
-  if (robot.owner &&
-      (!brains.contains(*robot.owner) || unreachable_zones.contains(brains[*robot.owner].zone))) {
+  const bool has_black_hole = robot.owner && index % 4 == 0 && brains.contains(*robot.owner) &&
+                              black_hole_zones.contains(brains[*robot.owner].zone);
+  if (robot.owner && (has_black_hole || !brains.contains(*robot.owner) ||
+                      unreachable_zones.contains(brains[*robot.owner].zone))) {
     robot = {robot.standby, std::nullopt};
     placement.set_robot_brains(now, RobotId{index}, robot);
   }
-  const PlacementDecision decision = placement.decide_placement(now, RobotId{index}, {});
+  const PlacementDecision decision = placement.decide_placement(
+      now, RobotId{index},
+      {.has_path_fault = has_black_hole || (has_site_wide_path_faults && index % 4 == 0)});
   move_count += (robot.owner && decision.new_owner) || decision.move_to_standby ? 1 : 0;
   robot = {decision.new_owner ? decision.new_owner : robot.owner,
            decision.new_standby ? decision.new_standby : robot.standby};

@@ -44,6 +44,10 @@ class ZoneHarness : public testing::Test {
 
   std::map<BrainId, Brain> brains;
   std::set<std::string> unreachable_zones;  // A robot that moves there fails over at its next sync.
+  // A working robot there fails over at its next sync, with a path fault. Each fourth one works.
+  std::set<std::string> black_hole_zones;
+  bool has_site_wide_path_faults = false;
+  std::set<BrainId> evacuating_ids;  // According to the newest replies.
   std::uint32_t next_brain_id = 1000;
   float robot_demand_hz = 2;
   BrainTime now{100s};

@@ -109,6 +109,46 @@ TEST_F(ZonesTest, RobotsLeaveAZoneWithHeavyLossUntilItEnds) {
   EXPECT_EQ(count_robots("far"), 0);
 }
 
+TEST_F(ZonesTest, BrainsOfALossyZoneAreToldToEvacuateAndGetNoRefusedRobot) {
+  join_brains({"region", 30ms}, 12);
+  robot_demand_hz = 8;
+  run_for(30s);
+  EXPECT_TRUE(evacuating_ids.empty());
+  for (auto& [brain_id, brain] : brains) {
+    brain.report_loss = brain.zone == "region" ? 0.3 : 0;
+  }
+  run_for(1500ms);
+  EXPECT_FALSE(evacuating_ids.empty());
+  run_for(3s);
+  for (std::uint32_t index = 0; index < kRobotCount; ++index) {
+    const auto decision = placement.decide_placement(now, RobotId{index}, {.is_refused = true});
+    EXPECT_LT(decision.new_standby.value_or(BrainId{}).value, kHomeBrainCount);
+  }
+}
+
+TEST_F(ZonesTest, IdleRobotsLeaveAZoneWhereWorkingOnesGetNoChunks) {
+  join_brains({"region", 30ms}, 6);
+  robot_demand_hz = 8;
+  run_for(30s);
+  const int overflow_count = count_robots("region");
+  black_hole_zones = {"region"};
+  run_for(2s);
+  EXPECT_EQ(count_robots("region"), 0);
+  black_hole_zones.clear();
+  run_for(15s);
+  EXPECT_NEAR(count_robots("region"), overflow_count, 6);
+}
+
+TEST_F(ZonesTest, PathFaultsInAllZonesMoveNoRobot) {
+  join_brains({"region", 30ms}, 6);
+  robot_demand_hz = 8;
+  run_for(30s);
+  move_count = 0;
+  has_site_wide_path_faults = true;
+  run_for(10s);
+  EXPECT_EQ(move_count, 0);
+}
+
 TEST_F(ZonesTest, PreemptionDoesNotSlowTheMovesIntoItsZone) {
   const BrainId first_id = join_brains({"region", 30ms}, 12);
   robot_demand_hz = 10;
