@@ -14,7 +14,7 @@ namespace fleetbrain {
 inline constexpr double kZoneFillLoad = 0.8;
 // The load that a site's desired brains carry. An autoscaler keeps the highest recent count, so the
 // mean load is lower.
-inline constexpr double kScalingLoad = 0.84;
+inline constexpr double kScalingLoad = 0.82;
 
 // Sums over brains that report to a site and can serve.
 struct BrainTotals {
