@@ -50,8 +50,8 @@ void ArmNetwork::send_packet(Duration now, std::size_t arm_index, const Endpoint
   enter_link(now, 0ns, arm_index, LinkDirection::kUplink, destination, packet);
 }
 
-void ArmNetwork::receive_packets(Duration now, Duration arrival_time) {
-  now_ = std::max(now_, now);
+void ArmNetwork::receive_packets(const std::function<Duration()>& get_time, Duration age) {
+  now_ = std::max(now_, get_time());
   emulator_.advance_cells(now_);
   // The events are level-triggered, so one read per event suffices. The bound keeps ticks running.
   constexpr int kMaxPollCount = 8;
@@ -68,7 +68,7 @@ void ArmNetwork::receive_packets(Duration now, Duration arrival_time) {
       const ssize_t size = recvfrom(arms_[arm_index].socket.get(), buffer.data(), buffer.size(), 0,
                                     source.get_pointer(), &source.size);
       if (size > 0) {
-        enter_link(now, now - arrival_time, arm_index, LinkDirection::kDownlink,
+        enter_link(get_time(), age, arm_index, LinkDirection::kDownlink,
                    to_endpoint(*source.get_pointer()),
                    {buffer.data(), static_cast<std::size_t>(size)});
       }

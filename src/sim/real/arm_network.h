@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
 #include <vector>
@@ -36,9 +37,9 @@ class ArmNetwork {
 
   void send_packet(Duration now, std::size_t arm_index, const Endpoint& destination,
                    std::string_view packet);
-  // Advances the links and reads the sockets. The packets count as having arrived at
-  // `arrival_time`.
-  void receive_packets(Duration now, Duration arrival_time);
+  // Advances the links and reads the sockets. Each packet counts as having arrived `age` before it
+  // is read, so a stall of this process never shortens its delay.
+  void receive_packets(const std::function<Duration()>& get_time, Duration age);
   // Sends or delivers the packets that leave the link by `time`.
   void release_packets(Duration time);
 

@@ -88,10 +88,8 @@ class RobotHost final : private ArmNetwork::Receiver {
 
  private:
   void run_slot() {
-    const Duration now = control_.get_time();
-    network_.receive_packets(now, (now + last_receive_time_) / 2);
-    last_receive_time_ = now;
-    network_.release_packets(now + kSlotDuration / 2);
+    network_.receive_packets([this] { return control_.get_time(); }, /*age=*/kSlotDuration / 2);
+    network_.release_packets(control_.get_time() + kSlotDuration / 2);
     run_due_ticks();
     for (const auto& [arm_index, is_synced] : journal_writer_.take_completions()) {
       arms_[arm_index].handle_journal_completion(is_synced);
@@ -148,8 +146,7 @@ class RobotHost final : private ArmNetwork::Receiver {
   void handle_event(const PhaseEvent& event) {
     if (event.phase == Phase::kWarmup) {
       has_started_ = true;
-      last_receive_time_ = control_.get_time();
-      network_.start_links(last_receive_time_);
+      network_.start_links(control_.get_time());
       for (std::size_t index = 0; index < arms_.size(); ++index) {
         if (!locations_[robots_[index]].join_fault) {
           schedule_power_on(index, event.time, DiskState::kKeep);
@@ -248,7 +245,6 @@ class RobotHost final : private ArmNetwork::Receiver {
   std::deque<HostedArm> arms_;
   std::map<std::uint32_t, std::vector<std::size_t>> fault_arms_;  // By fault index.
   std::int64_t last_slot_ = 0;
-  Duration last_receive_time_{};
   Duration next_heartbeat_time_{};  // On the local boot clock.
   bool has_started_ = false;
   bool has_ended_ = false;
