@@ -6,6 +6,7 @@
 #include "robot/control/tick_executor.h"
 #include "robot/picks/grip_recorder.h"
 #include "robot/session/ledger_session.h"
+#include "robot/session/stall_monitor.h"
 #include "robot/session/stop_report.h"
 #include "support/common/check.h"
 #include "support/common/prefetch.h"
@@ -33,6 +34,7 @@ struct RobotCore::Implementation {
       : options(std::move(robot_options)),
         shared(options->joints.size(), get_chunk_slot_count(*options)),
         executor(*options, shared, fallback),
+        stalls(options->tick_period),
         message_sender(*options, credentials, random, environment),
         leases(message_sender, random.draw_integer()),
         journal(journal_content, credentials.identity, environment),
@@ -107,6 +109,7 @@ struct RobotCore::Implementation {
   std::shared_ptr<const RobotOptions> options;
   SharedState shared;
   TickExecutor executor;
+  StallMonitor stalls;
   RobotCounters counters;
   MessageSender message_sender;
   GrantManager leases;
@@ -132,6 +135,7 @@ RobotCore::~RobotCore() = default;
 
 TICK_CODE TickOutput RobotCore::compute_command(RobotTime now, const JointState& measured_state,
                                                 Duration tick_time) noexcept {
+  implementation_->stalls.record_tick(now);
   return implementation_->executor.compute_command(now, measured_state, tick_time);
 }
 
@@ -203,6 +207,7 @@ void RobotCore::prefetch_state() const {
 void RobotCore::handle_datagram(RobotTime now, const Endpoint& source, std::string_view packet) {
   Implementation& core = *implementation_;
   core.detect_pause(now);
+  core.message_sender.get_link().set_host_stall(core.stalls.get_newest_stall(now));
   proto::DownlinkMessage message;
   const auto status = core.message_sender.receive_packet(now, source, packet, message);
   if (status == Channel::ReceiveStatus::kRejected) {

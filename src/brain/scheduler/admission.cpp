@@ -103,6 +103,8 @@ void Admission::update_plan(BrainTime now, const WorkerPool& workers, Duration h
   };
   rates_ = plan_rates(served_robots_, compute_capacity_hz, min_rates_, max_rates_,
                       kSceneChangeWeight * scene_change_count_ / kSceneChangeWindowSeconds);
+  rates_.refresh_hz = compute_refresh_hz(control_, robots_.size(),
+                                         workers.get_driver_limits().get_request_capacity_hz());
   degradation_ = classify_degradation();
 }
 

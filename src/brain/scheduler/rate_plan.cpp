@@ -46,6 +46,18 @@ RequestRates compute_min_rates(const ControlConfig& control, const CoverageTimes
           choose_idle_hz(std::min(safe_hz, control.min_rate_hz)), choose_idle_hz(safe_hz)};
 }
 
+// A held robot then keeps three quarters of its coverage for an outage, and notices a failed owner
+// about as soon as a working one, which waits for a batch too.
+double compute_refresh_hz(const ControlConfig& control, std::size_t robot_count,
+                          double request_capacity_hz) {
+  if (control.min_idle_rate_hz ||
+      static_cast<double>(robot_count) * control.rate_hz > request_capacity_hz) {
+    return 0;
+  }
+  return std::min(
+      {4 / to_seconds(control.horizon), control.rate_hz / 2, control.get_idle_rate_hz()});
+}
+
 double compute_demand_hz(const std::vector<RobotService*>& robots, const RequestRates& rates) {
   double demand_hz = 0;
   for (const RobotService* robot : robots) {

@@ -17,11 +17,12 @@ inline constexpr double kMaxUtilization = 0.99;
 struct RequestRates {
   double active_hz = 0;
   double idle_hz = 0;
-  double held_hz = 0;  // Of robots that need no worker.
+  double held_hz = 0;     // Of robots that need no worker.
+  double refresh_hz = 0;  // Replaces a lower held_hz.
 
   [[nodiscard]] double get_offered_hz(const RobotDemand& demand) const {
     if (demand.is_held) {
-      return held_hz;
+      return std::max(held_hz, refresh_hz);
     }
     return demand.is_active ? active_hz : idle_hz;
   }
@@ -53,6 +54,10 @@ struct CoverageTimes {
 // The rates below which a brain sheds robots instead. held_hz is that of the safe period.
 [[nodiscard]] RequestRates compute_min_rates(const ControlConfig& control,
                                              const CoverageTimes& times);
+
+// The rate of held robots while the driver could take every robot at the nominal rate; otherwise 0.
+[[nodiscard]] double compute_refresh_hz(const ControlConfig& control, std::size_t robot_count,
+                                        double request_capacity_hz);
 
 [[nodiscard]] double compute_demand_hz(const std::vector<RobotService*>& robots,
                                        const RequestRates& rates);

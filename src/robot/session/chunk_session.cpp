@@ -148,9 +148,9 @@ Result<> ChunkSession::send_request(RobotTime now) {
                      .permitted_attempt = context_.attempts.get_permitted_attempt(),
                      .motion_lag = snapshot.motion_lag,
                      .attempt = context_.attempts.get_attempt()};
-  header.start_time = std::max(
-      header.start_time,
-      std::min(now + get_link().get_min_start_delay(activity_), publisher_.get_coverage_end()));
+  const Duration min_start_delay = is_failover_ ? 0ns : get_link().get_min_start_delay(activity_);
+  header.start_time =
+      std::max(header.start_time, std::min(now + min_start_delay, publisher_.get_coverage_end()));
   // Shared by all cores of a thread, so that a request allocates nothing and a core stays small.
   thread_local proto::UplinkMessage message;
   proto::ChunkRequest& request = *message.mutable_chunk_request();

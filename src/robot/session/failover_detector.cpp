@@ -107,11 +107,18 @@ void FailoverDetector::request_handover(RobotTime now, Handover handover) {
   }
 }
 
-// Detection may take half of the coverage that a request to the standby leaves.
+// Detection may take half of the coverage that a request to the standby leaves. Once the standby
+// replies and the owner has had a whole interval for its first reply, the remaining rounds follow
+// quickly.
 Duration FailoverDetector::get_round_interval() const {
   const Duration spare_time = timing_.failover_deadline - progress_time_;
-  const Duration initial_interval = std::clamp<Duration>(
-      spare_time / 2 / get_failure_threshold(), kMinRoundInterval, kMaxInitialRoundInterval);
+  const bool is_confirming_failure = state_ == kSuspected && round_ > first_round_ &&
+                                     standby_.timeout_count == 0 && owner_.missed_round_count > 0 &&
+                                     owner_.missed_round_count <= get_failure_threshold();
+  const Duration initial_interval = std::clamp(
+      std::min<Duration>(spare_time / 2 / get_failure_threshold(),
+                         is_confirming_failure ? timing_.round_trip / 4 : Duration::max()),
+      kMinRoundInterval, kMaxInitialRoundInterval);
   return std::clamp(scale_duration(round_time_ - progress_time_, kBackoffFraction),
                     initial_interval, kMaxRoundInterval);
 }

@@ -17,7 +17,7 @@ constexpr int kMaxAlternateRouteCallCount = 16;
 
 void LedgerRouter::send_call(RobotTime now, const proto::UplinkMessage& message,
                              RobotTime retry_time, SessionState session_state) {
-  if (now >= timeout_time_ || (!alternate_route_ && !is_owner_reachable())) {
+  if (now >= timeout_time_ || is_route_silent()) {
     change_route(now, session_state);
   }
   timeout_time_ = std::min(timeout_time_, retry_time);
@@ -113,7 +113,10 @@ void LedgerRouter::probe_reference_brains(RobotTime now) {
       seeds_.record_silence(silent_endpoints.emplace_back((*grant)->endpoint));
     }
   }
-  if (!context_.leases.get_detector().needs_all_reference_probes() || !probe_seeds(now)) {
+  // The failure that has taken both brains can have taken most seeds too.
+  const bool needs_all_seeds = context_.leases.get_detector().needs_all_reference_probes() ||
+                               !context_.message_sender.get_link().may_collapse();
+  if (!needs_all_seeds || !probe_seeds(now)) {
     send_probe(now, seeds_.select_reference_brain(now, silent_endpoints));
   }
 }
@@ -128,6 +131,15 @@ void LedgerRouter::record_reference_reply(const Endpoint& source) {
   if (const auto& owner = context_.leases.get_active_grant(); owner && owner->endpoint != source) {
     context_.leases.get_detector().handle_other_reply();
   }
+}
+
+bool LedgerRouter::is_route_silent() const {
+  if (!alternate_route_) {
+    return !is_owner_reachable();
+  }
+  const auto& standby = context_.leases.get_standby_grant();
+  return standby && standby->endpoint == alternate_route_ &&
+         context_.leases.get_detector().is_standby_silent();
 }
 
 bool LedgerRouter::is_owner_reachable() const {

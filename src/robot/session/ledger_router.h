@@ -38,6 +38,8 @@ class LedgerRouter {
   // Returns false if no round of probes is due.
   bool probe_seeds(RobotTime now);
   void record_reference_reply(const Endpoint& source);
+  // The brain that gets the calls answers no probes.
+  [[nodiscard]] bool is_route_silent() const;
   [[nodiscard]] bool is_owner_reachable() const;
 
   SessionContext context_;

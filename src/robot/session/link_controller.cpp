@@ -24,14 +24,11 @@ constexpr double kPacketJitterCount = 4;
 constexpr Duration kMaxNoise = 30ms;
 // A sample exceeds the decayed maximum of its predecessors by at most this many targets.
 constexpr double kMaxRiseTargetCount = 3;
-constexpr double kEnvelopeDecayFactor = 0.7;
 // In units of the level per second, for each multiple of the target by which the delay exceeds it.
 // A higher gain turns the samples' noise into unequal shares.
 constexpr double kIntegralGain = 0.05;
 // In units of the level, for a delay of one period above the target.
 constexpr double kProportionalGain = 2;
-// Of the mean delay.
-constexpr Duration kSmoothingTime = 400ms;
 // Without a queue, the level falls at a speed that reaches these, in units per second, after
 // kMemoryTime. Large requests collide before they queue, and so leave little time to stop.
 constexpr double kRecoverySpeed = 0.85;
@@ -39,20 +36,17 @@ constexpr double kLargeRequestRecoverySpeed = 0.32;
 // Per second. The part of the level that lies between the minimum size and the full rate lowers no
 // demand, and would otherwise accumulate until some robots yield rate while others have size left.
 constexpr double kLevelDecayRate = 0.2;
-// Also the time constant with which the peak delay decays.
-constexpr Duration kMemoryTime = 8s;
+constexpr Duration kMemoryTime = DelayHistory::kMemoryTime;
 // A stopped recovery starts again after this part of kMemoryTime.
 constexpr double kStoppedRecovery = -1.0 / 3;
 // Per second, for each target by which the mean delay exceeds kFaintDelayFraction of the target.
 constexpr double kRecoveryDecayRate = 1.5;
 constexpr double kFaintDelayFraction = 0.4;
+// Of kTargetDelay or a higher jitter. Noise keeps the long-term mean delay below it.
+constexpr double kMaxNoiseFraction = 0.8;
 // The response to an outage, and to each further consecutive loss of a large request. A robot
 // without a queue stays this far below 0, so that one such event costs it nothing.
 constexpr double kLevelStep = 0.5;
-// A site's robots power on together. They spread their boots over up to this time, by the size of
-// their requests, and then their first requests over a quarter of it.
-constexpr Duration kMaxBootDelay = 800ms;
-constexpr double kMaxBootDelayBytes = 12'000;
 constexpr Duration kMaxProbeInterval = 400ms;
 // No brain has answered for this long in an outage.
 constexpr Duration kOutageTime = 250ms;
@@ -78,12 +72,6 @@ double divide_durations(Duration dividend, Duration divisor) {
   return to_seconds(dividend) / to_seconds(divisor);
 }
 
-// From 0 for a robot without sensor data to 1 for one whose smallest requests can fill a cell.
-double compute_size_weight(const RobotOptions& options) {
-  const std::size_t bytes = options.min_observation_bytes.value_or(options.observation_bytes);
-  return std::min(static_cast<double>(bytes) / kMaxBootDelayBytes, 1.0);
-}
-
 }  // namespace
 
 LinkController::LinkController(const RobotOptions& options, std::uint64_t random_seed)
@@ -91,18 +79,26 @@ LinkController::LinkController(const RobotOptions& options, std::uint64_t random
       demand_(options),
       horizon_(options.horizon),
       random_(random_seed),
-      boot_delay_(
-          scale_duration(kMaxBootDelay, compute_size_weight(options) * random_.draw_fraction())),
+      start_(options, random_),
       level_(options.observation_bytes > kMinMtuPacketBytes ? demand_.get_min_rate_level()
                                                             : LinkDemand::kIdleLevel / 2),
-      surge_delay_(demand_.limits_large_requests(level_) ? kSurgeDelay : kSurgeDelay / 3),
-      window_level_(level_) {}
+      slow_start_time_(from_seconds(level_ / kRecoverySpeed +
+                                    (demand_.get_min_size_level() - LinkDemand::kIdleLevel) *
+                                        (1 / kLargeRequestRecoverySpeed - 1 / kRecoverySpeed))),
+      window_level_(level_) {
+  surge_delay_ = demand_.limits_large_requests(level_) ? predict_surge_delay() : kSurgeDelay / 3;
+}
+
+// Small requests that return after an outage come with as many probes and syncs.
+Duration LinkController::predict_surge_delay() const {
+  const bool is_large_start = !has_limits_ && demand_.limits_large_requests(level_);
+  const double fraction = is_large_start ? start_.get_size_weight() : (may_collapse() ? 1 : 0);
+  return std::max(scale_duration(kSurgeDelay, fraction), kSurgeDelay / 3);
+}
 
 void LinkController::record_uplink(RobotTime now, const Endpoint& destination,
                                    const proto::UplinkMessage& message) {
-  if (!start_time_) {
-    start_time_ = now + random_.draw_duration(0ns, kMaxBootDelay / 4);
-  }
+  start_.record_message(now, random_);
   if (message.has_chunk_request()) {
     record_request(now, destination, message.chunk_request());
   }
@@ -113,8 +109,8 @@ void LinkController::record_uplink(RobotTime now, const Endpoint& destination,
   probe_time_ = probe_time_.value_or(now);
   if (std::exchange(silent_time_, now - *probe_time_ - get_path().get_base_delay()) < kOutageTime &&
       silent_time_ >= kOutageTime) {
-    surge_delay_ = is_busy() ? kSurgeDelay : kSurgeDelay / 3;
-    stall_time_ = is_busy() ? std::optional(now) : std::nullopt;
+    surge_delay_ = predict_surge_delay();
+    stall_time_ = may_collapse() ? std::optional(now) : std::nullopt;
     // Only large requests can collapse a cell, so without them a silence is no reason to shed.
     const bool can_shed = has_limits_ && get_path().is_request_large();
     change_level(can_shed ? kLevelStep
@@ -127,6 +123,7 @@ void LinkController::record_request(RobotTime now, const Endpoint& destination,
   activity_ = request.activity() == proto::ACTIVITY_IDLE ? Activity::kIdle : Activity::kActive;
   period_factor_ = random_.draw_uniform(1 - kPeriodJitter, 1);
   epoch_ = request.grant().epoch();
+  is_held_ = request.omits_observation();
   paths_.select_path(destination);
   paths_.get_active_path().record_request(
       now, request,
@@ -174,7 +171,7 @@ void LinkController::record_downlink(RobotTime now, const Endpoint& source,
         level_ = std::min(level_, snapshot->level);
         recovery_progress_ = snapshot->recovery_progress;
       }
-      handle_sample(now, *delay);
+      handle_sample(now, discount_host_stall(now, *delay));
     }
   };
   if (message.has_chunk()) {
@@ -184,8 +181,18 @@ void LinkController::record_downlink(RobotTime now, const Endpoint& source,
   } else if (const auto delay = paths_.get_active_path().record_probe_reply(
                  now, source, message.probe_reply(), /*expects_queue=*/is_busy())) {
     // A probe's round trip includes any pause of the brain, so it does not move the level.
-    record_delay(now, detect_longer_path(now) ? 0ns : *delay);
+    record_delay(now, detect_longer_path(now) ? 0ns : discount_host_stall(now, *delay));
   }
+}
+
+// Of the queueing delays that the stall leaves possible, the one nearest to the mean counts.
+Duration LinkController::discount_host_stall(RobotTime now, Duration delay) const {
+  const RobotTime send_time = get_path().get_sample_send_time();
+  const Duration flight_time = get_base_delay() / 2 + 2 * get_path().get_jitter();
+  const Duration max_stall_delay =
+      std::max(host_stall_.get_max_delay(send_time, send_time + flight_time),
+               host_stall_.get_max_delay(now - flight_time, now));
+  return std::clamp(delays_.get_mean(), delay - max_stall_delay, delay);
 }
 
 // A queue drains while its senders are stalled, so a round trip that stays the same is the path's.
@@ -213,23 +220,26 @@ void LinkController::record_delay(RobotTime now, Duration delay) {
     stall_time_ = stall_time_.value_or(now);
     has_collapsed_ = has_limits_;
   }
-  standing_delay_ = std::min(std::exchange(newest_delay_, delay), delay);
+  delays_.record_reply(delay);
 }
 
 void LinkController::handle_sample(RobotTime now, Duration queueing_delay) {
   // An outage says nothing about the queue.
   const Duration max_elapsed = std::max(demand_.get_period(level_, activity_), horizon_ / 2);
   const Duration elapsed = std::min(now - sample_time_.value_or(now), max_elapsed);
-  const double weight = divide_durations(elapsed, elapsed + kSmoothingTime);
+  const double weight = DelayHistory::compute_weight(elapsed);
   queueing_delay = std::min(queueing_delay, horizon_ / 2);
-  const Duration delay = limit_outlier(queueing_delay);
+  // A pause of a host delays one reply. A queue has delayed others before it, or soon delays more.
+  // Once a queue has stopped the recovery, every sample counts in full.
+  const Duration limited_delay = delays_.limit_rise(
+      queueing_delay, scale_duration(compute_target_delay(), kMaxRiseTargetCount));
+  const Duration delay = recovery_progress_ > 0 ? limited_delay : queueing_delay;
   const Duration jitter = get_path().get_jitter();
   sample_time_ = now;
+  slow_start_time_ = std::max(slow_start_time_ - elapsed, 0ns);
   record_delay(now, queueing_delay);
-  mean_delay_ += scale_duration(delay - mean_delay_, weight);
-  peak_delay_ =
-      std::max(delay - 3 * jitter,
-               scale_duration(peak_delay_, 1 - divide_durations(elapsed, elapsed + kMemoryTime)));
+  delays_.add_sample(elapsed, delay, jitter);
+  has_confirmed_queue_ = is_busy() && (has_confirmed_queue_ || get_relative_long_term_delay() > 1);
   surge_delay_ = scale_duration(surge_delay_, 1 - weight);
   idle_fraction_ = activity_ == Activity::kIdle ? 1 : idle_fraction_ * (1 - weight);
 
@@ -259,19 +269,11 @@ void LinkController::handle_sample(RobotTime now, Duration queueing_delay) {
   }
 }
 
-// A pause of a host delays one reply. A queue has delayed others before it, or soon delays more.
-// Once a queue has stopped the recovery, every sample counts in full.
-Duration LinkController::limit_outlier(Duration delay) {
-  const Duration limited_delay = std::min(
-      delay, delay_envelope_ + scale_duration(compute_target_delay(), kMaxRiseTargetCount));
-  delay_envelope_ = std::max(limited_delay, scale_duration(delay_envelope_, kEnvelopeDecayFactor));
-  return recovery_progress_ > 0 ? limited_delay : delay;
-}
-
 // The recovery slows in proportion to the delay. A threshold would let the samples' noise stop some
 // robots early and others far too late.
 double LinkController::update_recovery(Duration elapsed, Duration target) {
-  const Duration delay = mean_delay_ - std::max(get_path().get_jitter() - 2 * kTargetDelay, 0ns);
+  const Duration delay =
+      delays_.get_mean() - std::max(get_path().get_jitter() - 2 * kTargetDelay, 0ns);
   const double excess = get_path().has_jitter()
                             ? std::max(divide_durations(delay, target) - kFaintDelayFraction, 0.0)
                             : 0;
@@ -314,13 +316,31 @@ Duration LinkController::compute_target_delay() const {
 // One sample counts at once as far as jitter cannot explain it.
 Duration LinkController::predict_delay() const {
   const Duration noise = 8 * std::max(kTargetDelay, get_path().get_jitter());
-  return std::max({mean_delay_ + surge_delay_, newest_delay_ - noise, 0ns});
+  return std::max({delays_.get_mean() + surge_delay_, delays_.get_newest() - noise, 0ns});
 }
 
 // During a recovery, only a power-on or large requests can overload the link without a warning.
 bool LinkController::is_busy() const {
   return !has_limits_ || demand_.limits_large_requests(level_) ||
          (level_ > 0 && recovery_progress_ <= 0);
+}
+
+bool LinkController::has_delay_peaks() const {
+  return std::max(delays_.get_peak(), delays_.get_newest() / 2) >=
+         2 * get_path().get_jitter() + kTargetDelay;
+}
+
+// Noise alone stops the slow start of some robots on a link without any queue. The absence of a
+// queue means that only once the other robots can have completed theirs.
+bool LinkController::may_collapse() const {
+  return is_busy() && (slow_start_time_ > 0ns || has_collapsed_ || has_confirmed_queue_ ||
+                       level_ > demand_.get_min_size_level() || has_delay_peaks() ||
+                       get_relative_long_term_delay() >= kMaxNoiseFraction);
+}
+
+double LinkController::get_relative_long_term_delay() const {
+  return divide_durations(delays_.get_long_term_mean(),
+                          std::max(kTargetDelay, get_path().get_jitter()));
 }
 
 bool LinkController::is_queueing_delay(Duration delay) const {
@@ -332,6 +352,9 @@ bool LinkController::is_congested() const {
 }
 
 Duration LinkController::get_min_period(Activity activity) const {
+  if (is_held_ && activity == Activity::kIdle && !may_collapse()) {
+    return 0ns;
+  }
   // A wave of tasks must not multiply the traffic at once: a limited rate starts at its minimum.
   double level = get_level();
   if (level > demand_.get_full_rate_level()) {
@@ -362,8 +385,8 @@ bool LinkController::is_stalled(RobotTime now) const {
 }
 
 RobotTime LinkController::get_earliest_request_time(Activity activity) const {
-  RobotTime time = start_time_.value_or(RobotTime{});
-  if (probe_time_ && is_busy() && get_path().is_request_fragmented() &&
+  RobotTime time = start_.get_first_request_time();
+  if (probe_time_ && may_collapse() && get_path().is_request_fragmented() &&
       get_path().is_reply_awaited()) {
     time = std::max(time, *probe_time_ + 2 * kMaxProbeInterval);
   }
@@ -375,14 +398,14 @@ RobotTime LinkController::get_earliest_request_time(Activity activity) const {
   if (is_congested() || is_shed) {
     const Duration min_gap =
         std::max(get_min_period(is_shed ? activity : Activity::kActive) * 3 / 4,
-                 std::min(standing_delay_, kMaxProbeInterval));
+                 std::min(delays_.get_standing(), kMaxProbeInterval));
     time = std::max(time, get_path().get_request_time() + min_gap);
   }
   return time;
 }
 
 Duration LinkController::get_queueing_allowance() const {
-  const Duration peak_delay = has_spare_airtime() ? 0ns : peak_delay_;
+  const Duration peak_delay = has_spare_airtime() ? 0ns : delays_.get_peak();
   return std::min(2 * std::max(predict_delay(), peak_delay), get_max_link_delay());
 }
 
@@ -394,14 +417,18 @@ Duration LinkController::get_min_start_delay(Activity activity) const {
 }
 
 Duration LinkController::get_min_probe_interval() const {
-  Duration interval = silent_time_ >= kOutageTime ? (is_busy() ? silent_time_ : kOutageTime) : 0ns;
-  // Frequent small requests show the end of an outage by themselves.
-  if (get_path().is_request_fragmented() ||
-      (!is_busy() && get_path().get_request_interval() > kOutageTime / 2)) {
-    interval = std::min(interval, demand_.get_period(level_, activity_));
+  const bool is_at_risk = may_collapse();
+  Duration interval = silent_time_ >= kOutageTime ? (is_at_risk ? silent_time_ : kOutageTime) : 0ns;
+  // Frequent small requests show the end of an outage by themselves. Probes that replace large ones
+  // are at most a period apart, although their intervals vary by half.
+  const Duration period = demand_.get_period(level_, activity_);
+  if (get_path().is_request_fragmented()) {
+    interval = std::min(interval, is_at_risk ? period : period * 2 / 3);
+  } else if (!is_at_risk && get_path().get_request_interval() > kOutageTime / 2) {
+    interval = std::min(interval, period);
   }
-  // On a busy link, unanswered probes are more likely to be queued than lost.
-  if (probe_time_ && is_busy()) {
+  // Unanswered probes are then more likely to be queued than lost.
+  if (probe_time_ && is_at_risk) {
     // An active robot that has yielded nothing yet loses more by waiting than its probes cost.
     const bool probes_sooner = activity_ == Activity::kActive && level_ < LinkDemand::kIdleLevel;
     const double fraction = std::min(level_ / LinkDemand::kIdleLevel, probes_sooner ? 0.3 : 1.0);
@@ -410,13 +437,14 @@ Duration LinkController::get_min_probe_interval() const {
   // A cell that can stall shows peaks of delay first. Without any, once the level has settled, a
   // short silence is probably a roaming gap, whose end must show soon.
   if (activity_ == Activity::kActive && silent_time_ < kMaxGapTime && recovery_progress_ <= 0 &&
-      std::max(peak_delay_, newest_delay_ / 2) < 2 * get_path().get_jitter() + kTargetDelay) {
+      !has_delay_peaks()) {
     interval = std::min(interval, kGapProbeInterval);
   }
   if (get_path().is_brain_at_packet_limit()) {
     interval = std::max(interval, get_packet_limit_gap());
   }
-  interval = std::max({interval, surge_delay_, 2 * std::min(newest_delay_, predict_delay())});
+  interval =
+      std::max({interval, surge_delay_, 2 * std::min(delays_.get_newest(), predict_delay())});
   // No chunk is of use after such a round trip, whether or not it has become the base delay.
   const Duration excess_round_trip =
       std::min(2 * get_path().get_round_trip() - horizon_, kMaxProbeInterval * 3 / 2);
@@ -464,7 +492,7 @@ std::uint8_t LinkController::get_parity_group_size() const {
 
 void LinkController::fill_report(proto::LinkReport& report) const {
   demand_.fill_report(get_level(), get_max_bytes(), report);
-  report.set_queueing_delay_us(static_cast<std::uint32_t>(std::max(mean_delay_, 0ns) / 1us));
+  report.set_queueing_delay_us(static_cast<std::uint32_t>(std::max(delays_.get_mean(), 0ns) / 1us));
 }
 
 }  // namespace fleetbrain

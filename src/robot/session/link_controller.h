@@ -1,8 +1,11 @@
 #pragma once
 
 #include "protocol/recovery_limit.h"
+#include "robot/session/delay_history.h"
 #include "robot/session/link_demand.h"
 #include "robot/session/path_table.h"
+#include "robot/session/stall_monitor.h"
+#include "robot/session/start_schedule.h"
 #include "support/common/random.h"
 
 namespace fleetbrain {
@@ -18,6 +21,9 @@ class LinkController {
   void record_downlink(RobotTime now, const Endpoint& source,
                        const proto::DownlinkMessage& message);
 
+  // The newest. Call it before record_downlink.
+  void set_host_stall(const HostStall& stall) { host_stall_ = stall; }
+
   // The robot has a new owner. If the previous path `has_failed` and the new one delivers, the
   // losses were no congestion, and the level returns to its value before them.
   void select_path(const Endpoint& brain, bool has_failed);
@@ -32,7 +38,7 @@ class LinkController {
   }
   // The round trip without a queue; 0 while it is unknown.
   [[nodiscard]] Duration get_base_delay() const { return get_path().get_base_delay(); }
-  [[nodiscard]] Duration get_boot_delay() const { return boot_delay_; }
+  [[nodiscard]] Duration get_boot_delay() const { return start_.get_boot_delay(); }
   // It applies to retries and other extra requests too.
   [[nodiscard]] RobotTime get_earliest_request_time(Activity activity) const;
   // If true, the robot sends probes instead of requests. A prompt reply ends that.
@@ -45,10 +51,11 @@ class LinkController {
   [[nodiscard]] Duration get_min_probe_interval() const;
   // The link has a queue far above the target.
   [[nodiscard]] bool is_congested() const;
-  // The robot has yielded to a queue, or has not yet reached its nominal large requests.
-  [[nodiscard]] bool is_busy() const;
+  // The link is busy, and its delays have not ruled out a queue. A silence may then be a collapse,
+  // which every further packet prolongs.
+  [[nodiscard]] bool may_collapse() const;
   // The newest reply, to a probe too, has met a queue.
-  [[nodiscard]] bool has_queue() const { return is_queueing_delay(newest_delay_); }
+  [[nodiscard]] bool has_queue() const { return is_queueing_delay(delays_.get_newest()); }
   [[nodiscard]] bool has_spare_airtime() const { return level_ <= 0; }
 
   // The loss rate alone requires copies, and a single loss does not explain it.
@@ -81,14 +88,20 @@ class LinkController {
                       const proto::ChunkRequest& request);
   // Call it after each probe reply. Returns true if it has renewed the base delay.
   bool detect_longer_path(RobotTime now);
+  [[nodiscard]] Duration discount_host_stall(RobotTime now, Duration delay) const;
   void record_delay(RobotTime now, Duration delay);
   void handle_sample(RobotTime now, Duration queueing_delay);
-  Duration limit_outlier(Duration delay);
   // Returns the speed at which the level falls, in units per second.
   double update_recovery(Duration elapsed, Duration target);
   void change_level(double change);
   [[nodiscard]] double get_level() const;
+  // The robot has yielded to a queue, or has not yet reached its nominal large requests.
+  [[nodiscard]] bool is_busy() const;
+  [[nodiscard]] bool has_delay_peaks() const;
+  [[nodiscard]] double get_relative_long_term_delay() const;
   [[nodiscard]] Duration predict_delay() const;
+  // That of the robots that power on or return with this one.
+  [[nodiscard]] Duration predict_surge_delay() const;
   [[nodiscard]] bool is_queueing_delay(Duration delay) const;
   [[nodiscard]] Duration compute_target_delay() const;
   [[nodiscard]] double get_max_bytes() const;
@@ -104,23 +117,21 @@ class LinkController {
   LinkDemand demand_;
   Duration horizon_;
   Random random_;
-  Duration boot_delay_;
+  StartSchedule start_;
   double level_;  // The integral term.
   double proportional_level_ = 0;
   double recovery_progress_ = 1;  // At most 1. The recovery starts above 0.
   double idle_fraction_ = 0;      // 1 while the robot is idle; it decays after an activation.
   double period_factor_ = 1;      // Drawn for each request.
-  Duration newest_delay_{};
-  Duration standing_delay_{};  // The lower of the two newest samples.
-  Duration mean_delay_{};
-  Duration peak_delay_{};
-  Duration delay_envelope_{};
-  Duration surge_delay_;  // Expected from the robots that power on or return with this one.
-  std::optional<RobotTime> start_time_;
+  Duration slow_start_time_;      // What remains of a slow start that meets no queue.
+  DelayHistory delays_;
+  HostStall host_stall_;
+  Duration surge_delay_{};                // What remains of predict_surge_delay().
   std::optional<RobotTime> sample_time_;  // Of the newest reply to a request.
   std::optional<RobotTime> stall_time_;
   std::optional<ProbeSample> steady_probe_;  // The first of a stall's newest similar round trips.
   std::optional<LevelSnapshot> lossless_level_;  // Before the losses since the newest reply.
+  bool has_confirmed_queue_ = false;  // By the long-term mean, since the link became busy.
   bool has_collapsed_ = false;  // Consecutive losses or a stall since the newest prompt reply.
   RobotTime window_time_;       // The start of the monitor's current window.
   double window_level_;         // The lowest level_ since then, or since a loss.
@@ -129,6 +140,7 @@ class LinkController {
   Duration silent_time_{};   // From then to the newest probe.
   std::uint64_t epoch_ = 0;  // Of the newest request.
   Activity activity_ = Activity::kIdle;  // Of the newest request.
+  bool is_held_ = false;                 // The newest request had no observation.
   bool has_limits_ = false;              // An owner has stated the minimum rates.
 };
 

@@ -142,6 +142,7 @@ std::optional<Duration> PathState::record_reply(RobotTime now, std::uint64_t seq
     }
     update_loss_rate(previous);
   }
+  sample_send_time_ = request->send_time;
   Duration round_trip = now - request->send_time;
   round_trip -= std::clamp(Duration{schedule.hold_time_ns()}, 0ns, round_trip);
   const Duration transfer_time =
@@ -192,6 +193,7 @@ std::optional<Duration> PathState::record_probe_reply(RobotTime now, const Endpo
       std::exchange(probe_time_, send_time) == send_time) {
     return std::nullopt;
   }
+  sample_send_time_ = send_time;
   round_trip_ = now - send_time;
   return get_delay();
 }

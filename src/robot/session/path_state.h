@@ -51,6 +51,8 @@ class PathState {
   }
   // Between the newest answered request and its predecessor.
   [[nodiscard]] Duration get_request_interval() const { return request_interval_; }
+  // Of the request or probe whose round trip is the newest.
+  [[nodiscard]] RobotTime get_sample_send_time() const { return sample_send_time_; }
   // The newest, without the hold time and the transfer time.
   [[nodiscard]] Duration get_round_trip() const { return round_trip_; }
   // The mean change of the uplink's delay between requests.
@@ -118,6 +120,7 @@ class PathState {
   std::array<Duration, 2> min_round_trips_{1h, 1h};  // Newest first.
   Duration excess_delay_{};  // Of the newest round trip over the base delay.
   Duration round_trip_{};
+  RobotTime sample_send_time_;
   Duration request_interval_{};
   Duration max_pacing_time_{};
   bool is_owner_new_ = false;

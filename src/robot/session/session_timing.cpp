@@ -88,7 +88,7 @@ bool SessionTiming::is_loss_costly(Activity activity, Duration active_period) co
 // If the reply itself would be too late to show a loss, a probe confirms the request's arrival.
 Duration SessionTiming::choose_reply_timeout(RobotTime now, bool is_fragmented,
                                              bool is_held) const {
-  if (is_held && !link_.is_busy()) {
+  if (is_held && !link_.may_collapse()) {
     return get_margin() + get_round_trip() / 2;
   }
   const Duration turnaround = get_turnaround();

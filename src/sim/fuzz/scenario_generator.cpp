@@ -6,6 +6,7 @@
 #include "sim/fuzz/bad_inputs.h"
 #include "sim/fuzz/contention_stage.h"
 #include "sim/fuzz/decoding_stage.h"
+#include "sim/fuzz/host_stall_stage.h"
 #include "sim/fuzz/idle_stage.h"
 #include "sim/fuzz/link_limit_stage.h"
 #include "sim/fuzz/operator_faults.h"
@@ -196,7 +197,7 @@ constexpr std::array kStages = {
     &draw_idle_mode,     &draw_contention,  &draw_task_features,
     &draw_retention,     &draw_zones,       &draw_link_limits,
     &draw_decoding,      &draw_video,       &draw_pool,
-    &draw_policy_state,
+    &draw_policy_state,  &draw_host_stalls,
 };
 
 }  // namespace

@@ -110,6 +110,17 @@ TEST_F(IdleHoldTest, HeldRobotsCountAgainstThePacketLimit) {
   EXPECT_GT(25 * status.measured_rate_hz, 0.9 * status.capacity_hz);
 }
 
+TEST_F(IdleHoldTest, HeldRobotsHaveAShorterPeriodOnlyFarBelowThePacketLimit) {
+  const auto get_period = [&] {
+    run_for(2s);
+    return Duration{robots.front().replies.back().chunk().schedule().period_ns()};
+  };
+  const Duration short_period = get_period();
+  EXPECT_LE(short_period, 200ms);
+  core->set_driver_limits({.capacity_hz = 450});
+  EXPECT_GT(get_period(), short_period * 3 / 2);
+}
+
 TEST_F(IdleHoldTest, CostModelFollowsThePolicyWithoutRequests) {
   start_fleet(1, proto::ACTIVITY_ACTIVE);
   run_for(2s);

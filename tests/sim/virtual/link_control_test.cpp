@@ -38,5 +38,14 @@ faults = [
   }
 }
 
+TEST(LinkControlTest, StallsOfTheRobotsHostDoNotHideAQueue) {
+  std::string faults;
+  for (int index = 0; index < 80; ++index) {
+    faults += R"({kind = "robot_pause", site = "a", count = 24, duration_s = 0.015, at_s = )" +
+              std::to_string(0.14 * index) + "},";
+  }
+  check_saturated_link("wifi.access_point_mbit_s = 19\nfaults = [" + faults + "]");
+}
+
 }  // namespace
 }  // namespace fleetbrain::sim
