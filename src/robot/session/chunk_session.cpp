@@ -142,15 +142,12 @@ Result<> ChunkSession::send_request(RobotTime now) {
   ChunkHeader header{.sequence = PlanSequence{previous_sequence.value + 1},
                      .lease = grant.lease,
                      .observation_time = now,
-                     .start_time = now + get_round_trips().get_likely_round_trip(),
+                     .start_time = choose_earliest_start_time(now),
                      .expiry_time = now + options.horizon,
                      .scene_version = scene_version_,
                      .permitted_attempt = context_.attempts.get_permitted_attempt(),
                      .motion_lag = snapshot.motion_lag,
                      .attempt = context_.attempts.get_attempt()};
-  const Duration min_start_delay = is_failover_ ? 0ns : get_link().get_min_start_delay(activity_);
-  header.start_time =
-      std::max(header.start_time, std::min(now + min_start_delay, publisher_.get_coverage_end()));
   // Shared by all cores of a thread, so that a request allocates nothing and a core stays small.
   thread_local proto::UplinkMessage message;
   proto::ChunkRequest& request = *message.mutable_chunk_request();
@@ -180,6 +177,12 @@ Result<> ChunkSession::send_request(RobotTime now) {
     clear_refusal();
   }
   return {};
+}
+
+RobotTime ChunkSession::choose_earliest_start_time(RobotTime now) const {
+  const Duration min_delay = is_failover_ ? 0ns : get_link().get_min_start_delay(activity_);
+  return std::max(now + get_round_trips().get_likely_round_trip(),
+                  std::min(now + min_delay, publisher_.get_coverage_end()));
 }
 
 // A lost chunk is not worth resending at the active rate, if the next one is soon and in time.

@@ -58,6 +58,7 @@ class ChunkSession {
  private:
   bool prepare_observation(RobotTime now);
   Result<> send_request(RobotTime now);
+  [[nodiscard]] RobotTime choose_earliest_start_time(RobotTime now) const;
   void encode_scheduling_fields(RobotTime now, PlanSequence sequence,
                                 proto::ChunkRequest& request) const;
   void clear_refusal();
