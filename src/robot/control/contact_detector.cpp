@@ -43,7 +43,8 @@ TICK_CODE void ContactDetector::update_widths(double measured_width,
   update_timer(stroke_, is_stroke, measured_width);
   stroke_start_ = is_stroke ? commanded_width : std::max(stroke_start_, commanded_width);
   const double error = type_ == GripSensorType::kNone ? 0 : measured_width - commanded_width;
-  const bool is_stalled = detect_stall(measured_width, error);
+  const bool is_stalled = detect_stall(stall_, measured_width, error, response_travel_);
+  is_slowed_ = detect_stall(slowdown_, measured_width, error, /*max_travel=*/error);
   const bool has_signal = get_sensor_type() == GripSensorType::kHoldingSignal;
   has_contact_ = has_signal ? holding_signal_ == true : is_stalled;
   is_settling_ = is_closing() && !has_contact_ && (has_signal || error > rounding_error_);
@@ -61,17 +62,18 @@ TICK_INLINE void ContactDetector::update_timer(ClosingTimer& timer, bool has_clo
 }
 
 // The required progress is relative to the error, so an item that creeps is a stall too.
-TICK_INLINE bool ContactDetector::detect_stall(double measured_width, double error) noexcept {
+TICK_INLINE bool ContactDetector::detect_stall(StallTimer& timer, double measured_width,
+                                               double error, double max_travel) const noexcept {
   if (error <= resolution_) {
-    progress_width_.reset();
+    timer.progress_width.reset();
     return false;
   }
-  stall_duration_ += tick_period_;
-  if (!progress_width_ || measured_width < *progress_width_) {
-    progress_width_ = measured_width - kMinProgress * std::min(error, response_travel_);
-    stall_duration_ = {};
+  timer.duration += tick_period_;
+  if (!timer.progress_width || measured_width < *timer.progress_width) {
+    timer.progress_width = measured_width - kMinProgress * std::min(error, max_travel);
+    timer.duration = {};
   }
-  return stall_duration_ >= response_time_;
+  return timer.duration >= response_time_;
 }
 
 }  // namespace fleetbrain

@@ -32,8 +32,11 @@ class ContactDetector {
   }
   [[nodiscard]] double get_resolution() const noexcept { return resolution_; }
   // The measured width exceeds the command, because of an item or of lag.
-  [[nodiscard]] bool is_pressing() const noexcept { return progress_width_.has_value(); }
+  [[nodiscard]] bool is_pressing() const noexcept { return stall_.progress_width.has_value(); }
   [[nodiscard]] bool has_contact() const noexcept { return has_contact_; }
+  // The fingers move too slowly for their error: they compress a soft item, or are slower than
+  // their max_velocity.
+  [[nodiscard]] bool is_slowed() const noexcept { return is_slowed_; }
   // A declared sensor shows no contact, and no change of the command can still make it show one.
   [[nodiscard]] bool is_known_empty() const noexcept {
     return !has_contact_ && !is_closing() && !may_press_;
@@ -61,13 +64,20 @@ class ContactDetector {
     double min_measurement = 0;  // Since the newest closing.
   };
 
+  struct StallTimer {
+    std::optional<double> progress_width;  // Which free fingers pass within response_time_.
+    Duration duration{};
+  };
+
   // Restarts `timer` if `has_closed`, or while the measurement still follows that closing.
   void update_timer(ClosingTimer& timer, bool has_closed, double measured_width) const noexcept;
-  bool detect_stall(double measured_width, double error) noexcept;
+  bool detect_stall(StallTimer& timer, double measured_width, double error,
+                    double max_travel) const noexcept;
 
   GripSensorType type_;
   std::optional<bool> holding_signal_;
   bool has_contact_ = false;
+  bool is_slowed_ = false;
   bool is_settling_ = false;
   bool may_press_ = false;  // Only for kWidth.
   double resolution_;
@@ -77,9 +87,9 @@ class ContactDetector {
   Duration tick_period_;
   Duration response_time_;  // Of the fingers and the sensor.
   std::optional<double> commanded_width_;
-  std::optional<double> progress_width_;  // Which free fingers pass within response_time_.
   double stroke_start_ = 0;
-  Duration stall_duration_{};
+  StallTimer stall_;
+  StallTimer slowdown_;
   ClosingTimer closing_;
   ClosingTimer stroke_;
   Duration remaining_opening_time_{};

@@ -166,6 +166,7 @@ bool GripMonitor::detect_release_by_command(Grasp& grasp) noexcept {
 
 bool GripMonitor::detect_release_by_width(Grasp& grasp) noexcept {
   const double item_width = grasp.min_measurement - detector_.get_resolution();
+  grasp.was_slowed |= detector_.is_slowed();
   if (commanded_width_ < item_width) {
     grasp.unloaded_duration = {};
     return detect_slip(grasp, max_deviation_);
@@ -176,7 +177,8 @@ bool GripMonitor::detect_release_by_width(Grasp& grasp) noexcept {
     return false;
   }
   // A grasp can end before its contact is detected, so it is empty only if the fingers followed it.
-  const bool had_item = grasp.contact_width || item_width > grasp.min_command + max_deviation_;
+  const bool had_item =
+      grasp.contact_width || grasp.was_slowed || item_width > grasp.min_command + max_deviation_;
   grasp_.reset();
   return had_item;
 }

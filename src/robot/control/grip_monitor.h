@@ -94,6 +94,7 @@ class GripMonitor {
     // The fingers have opened partly. A wider item can still be between them.
     bool is_reopened = false;
     std::optional<double> contact_width = std::nullopt;  // Measured at the first contact.
+    bool was_slowed = false;  // An item that creeps too fast for a contact can have been held.
     Duration unloaded_duration{};
     double tightening_travel = 0;  // Of min_command, since remaining_tightening_time was set.
     Duration remaining_tightening_time{};

@@ -66,6 +66,16 @@ TEST_P(GripSensorTest, ThinItemThatSlipsOutSpendsThePermit) {
   expect_no_second_grasp(0.02);
 }
 
+TEST_P(GripSensorTest, SoftItemThatSlipsOutDuringTheClosingSpendsThePermit) {
+  model.item = {.width = 0.078, .compliance = 0.4, .creep_gain = 0.5};
+  obtain_permit();
+  cluster.gripper_goal = 0;
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.ticks.back().gripper_width < 0.005; }));
+  model.item.reset();
+  cluster.run_for(1s);
+  expect_no_second_grasp(kOpenWidth);
+}
+
 TEST_P(GripSensorTest, ResetAndRestartKeepTheCommandOnAnItemThatCreeps) {
   lift_item({{.width = 0.05, .compliance = 0.4, .creep_gain = 0.002}});
   cluster.get_core().reset_motion();
