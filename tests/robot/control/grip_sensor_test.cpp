@@ -70,6 +70,7 @@ TEST_P(GripSensorTest, SoftItemThatSlipsOutDuringTheClosingSpendsThePermit) {
   model.item = {.width = 0.078, .compliance = 0.4, .creep_gain = 0.5};
   obtain_permit();
   cluster.gripper_goal = 0;
+  cluster.arm_goal += 0.5;
   ASSERT_TRUE(cluster.run_until([&] { return cluster.ticks.back().gripper_width < 0.005; }));
   model.item.reset();
   cluster.run_for(1s);
