@@ -89,6 +89,7 @@ class FailoverDetector {
   // A third brain has replied, so the link works.
   void handle_other_reply();
 
+  [[nodiscard]] bool has_standby_timed_out() const { return standby_.timeout_count > 0; }
   // Several probes of the brain have timed out.
   [[nodiscard]] bool is_owner_silent() const { return is_silent(owner_); }
   [[nodiscard]] bool is_standby_silent() const { return is_silent(standby_); }

@@ -115,7 +115,8 @@ void LedgerRouter::probe_reference_brains(RobotTime now) {
   }
   // The failure that has taken both brains can have taken most seeds too.
   const bool needs_all_seeds = context_.leases.get_detector().needs_all_reference_probes() ||
-                               !context_.message_sender.get_link().may_collapse();
+                               (context_.leases.get_detector().has_standby_timed_out() &&
+                                !context_.message_sender.get_link().may_collapse());
   if (!needs_all_seeds || !probe_seeds(now)) {
     send_probe(now, seeds_.select_reference_brain(now, silent_endpoints));
   }
