@@ -12,8 +12,6 @@ namespace {
 // An event this long after the core's own deadline means that the process was not running.
 constexpr Duration kPauseThreshold = 20ms;
 constexpr Duration kSweepInterval = 10s;
-// In messages. Handling this many takes longer than a cache miss does.
-constexpr std::size_t kPrefetchDistance = 2;
 
 }  // namespace
 
@@ -140,12 +138,11 @@ void BrainCore::handle_inbox(BrainTime now, Inbox& inbox) {
     core.packet_limit.set_bulk_load(shard_index, load);
     core.update_packet_limit(now);
   }
-  const std::span<ReceivedMessage> messages = inbox.get_messages();
-  for (std::size_t index = 0; index < messages.size(); ++index) {
-    if (index + kPrefetchDistance < messages.size()) {
-      prefetch_robot(messages[index + kPrefetchDistance].get_key());
-    }
-    core.handle_message(now, messages[index]);
+  for (const ReceivedMessage& message : inbox.get_messages()) {
+    core.robots.prefetch_robot(message.get_key());
+  }
+  for (ReceivedMessage& message : inbox.get_messages()) {
+    core.handle_message(now, message);
   }
 }
 
@@ -166,7 +163,9 @@ void BrainCore::handle_shard_timeout(BrainTime now, BrainTime read_time, PacketS
   implementation_->handle_inline_inbox(now, *this, shard);
 }
 
-void BrainCore::prefetch_robot(RobotKey key) const { implementation_->robots.prefetch_robot(key); }
+void BrainCore::prefetch_robot(RobotKey key) const {
+  implementation_->robots.prefetch_plans(std::array{key});
+}
 
 void BrainCore::handle_worker_ready(BrainTime now, std::size_t worker_index,
                                     Duration warm_up_time) {

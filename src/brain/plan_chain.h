@@ -68,6 +68,8 @@ class PlanChain {
     prefetch_elements(plan_.get_times());
     prefetch_elements(plan_.get_knots().positions);
     prefetch_elements(plan_.get_knots().velocities);
+    prefetch_elements(sent_.trajectory.positions);
+    prefetch_elements(sent_.trajectory.velocities);
   }
 
  private:

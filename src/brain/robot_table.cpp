@@ -45,6 +45,11 @@ void RobotTable::reclaim_picture_memory() {
 void RobotTable::prefetch_robot(RobotKey key) const {
   if (const auto entry = robots_.find(key); entry != robots_.end()) {
     prefetch_object(*entry->second);
+  }
+}
+
+void RobotTable::prefetch_plan(RobotKey key) const {
+  if (const auto entry = robots_.find(key); entry != robots_.end()) {
     entry->second->plan.prefetch_buffers();
   }
 }

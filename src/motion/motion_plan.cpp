@@ -31,6 +31,22 @@ Segment find_segment(const std::vector<RobotTime>& times, RobotTime time) {
                              : Segment{index, index + 1, *next - times[index], time - times[index]};
 }
 
+void sample_knots(const Trajectory& knots, const Segment& segment, const JointTarget& output) {
+  if (segment.duration >= kMinCubicDuration) {
+    sample_segment(knots, segment.first_knot, segment.duration, segment.offset, output);
+    return;
+  }
+  const double fraction = to_seconds(segment.offset) / to_seconds(segment.duration);
+  for (std::size_t joint = 0; joint < knots.joint_count; ++joint) {
+    const auto interpolate_values = [&](const std::vector<float>& values) {
+      return std::lerp(double{values[segment.first_knot * knots.joint_count + joint]},
+                       double{values[segment.last_knot * knots.joint_count + joint]}, fraction);
+    };
+    output.positions[joint] = interpolate_values(knots.positions);
+    output.velocities[joint] = interpolate_values(knots.velocities);
+  }
+}
+
 // Returns one of two buffers of the calling thread, so that sampling allocates nothing.
 JointSample& get_scratch_sample(std::size_t joint_count, std::size_t index = 0) {
   thread_local std::array samples{JointSample(0), JointSample(0)};
@@ -55,20 +71,7 @@ void MotionPlan::clear_knots(std::size_t joint_count) {
 }
 
 void MotionPlan::sample_state(RobotTime time, const JointTarget& output) const {
-  const Segment segment = find_segment(times_, time);
-  if (segment.duration >= kMinCubicDuration) {
-    sample_segment(knots_, segment.first_knot, segment.duration, segment.offset, output);
-    return;
-  }
-  const double fraction = to_seconds(segment.offset) / to_seconds(segment.duration);
-  for (std::size_t joint = 0; joint < knots_.joint_count; ++joint) {
-    const auto interpolate_values = [&](const std::vector<float>& values) {
-      return std::lerp(double{values[segment.first_knot * knots_.joint_count + joint]},
-                       double{values[segment.last_knot * knots_.joint_count + joint]}, fraction);
-    };
-    output.positions[joint] = interpolate_values(knots_.positions);
-    output.velocities[joint] = interpolate_values(knots_.velocities);
-  }
+  sample_knots(knots_, find_segment(times_, time), output);
 }
 
 void MotionPlan::sample_trajectory(std::span<const JointSpecification> joints, RobotTime start_time,
@@ -77,11 +80,11 @@ void MotionPlan::sample_trajectory(std::span<const JointSpecification> joints, R
   JointSample& sample = get_scratch_sample(knots_.joint_count);
   output.joint_count = knots_.joint_count;
   output.step = step;
-  output.positions.clear();
-  output.velocities.clear();
+  output.positions.resize(waypoint_count * knots_.joint_count);
+  output.velocities.resize(output.positions.size());
   for (std::int64_t index = 0; index < waypoint_count; ++index) {
-    sample_state(start_time + step * index, sample.get_target());
     const Segment segment = find_segment(times_, start_time + step * index);
+    sample_knots(knots_, segment, sample.get_target());
     const double seconds = to_seconds(std::min(segment.offset, segment.duration - segment.offset));
     for (std::size_t joint = 0; joint < joints.size(); ++joint) {
       const auto [lower, upper] =
@@ -92,10 +95,8 @@ void MotionPlan::sample_trajectory(std::span<const JointSpecification> joints, R
           std::clamp(std::clamp(sample.velocities[joint], lower - max_change, upper + max_change),
                      -joints[joint].max_velocity, joints[joint].max_velocity);
     }
-    output.positions.insert(output.positions.end(), sample.positions.begin(),
-                            sample.positions.end());
-    output.velocities.insert(output.velocities.end(), sample.velocities.begin(),
-                             sample.velocities.end());
+    std::ranges::copy(sample.positions, &output.positions[index * knots_.joint_count]);
+    std::ranges::copy(sample.velocities, &output.velocities[index * knots_.joint_count]);
   }
 }
 
@@ -163,14 +164,20 @@ void MotionPlan::splice_chunk(const Trajectory& chunk, RobotTime origin, RobotTi
   JointSample& sample = get_scratch_sample(knots_.joint_count);
   fleetbrain::sample_trajectory(chunk, start_time - origin, sample.get_target());
   append_knot(start_time, sample.positions, sample.velocities);
+  const std::size_t first_size = times_.size();
   RobotTime time = origin;
   for (std::size_t index = 0; index < chunk.positions.size();
        index += chunk.joint_count, time += chunk.step) {
     if (time > start_time) {
-      append_knot(time, std::span(chunk.positions).subspan(index, chunk.joint_count),
-                  std::span(chunk.velocities).subspan(index, chunk.joint_count));
+      times_.push_back(time);
     }
   }
+  const auto value_count =
+      static_cast<std::ptrdiff_t>((times_.size() - first_size) * chunk.joint_count);
+  knots_.positions.insert(knots_.positions.end(), chunk.positions.end() - value_count,
+                          chunk.positions.end());
+  knots_.velocities.insert(knots_.velocities.end(), chunk.velocities.end() - value_count,
+                           chunk.velocities.end());
 }
 
 void MotionPlan::splice_braking(std::span<const JointSpecification> joints, RobotTime time) {

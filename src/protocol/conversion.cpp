@@ -48,8 +48,15 @@ std::string format_limit(double limit) {
 }  // namespace
 
 bool has_finite_values(std::span<const float> values) {
-  // Unlike all_of, count_if has no early exit, so the compiler vectorizes it.
-  return std::ranges::count_if(values, [](float value) { return !std::isfinite(value); }) == 0;
+  // A product with 0 is 0 or NaN. At -O2 the compiler vectorizes only a loop of a fixed length.
+  std::array<float, 8> sums{};
+  for (; values.size() >= sums.size(); values = values.subspan(sums.size())) {
+    for (std::size_t index = 0; index < sums.size(); ++index) {
+      sums[index] += values[index] * 0;
+    }
+  }
+  const auto is_finite = [](float value) { return std::isfinite(value); };
+  return std::ranges::all_of(sums, is_finite) && std::ranges::all_of(values, is_finite);
 }
 
 void encode_trajectory(const Trajectory& trajectory, proto::Trajectory& output) {

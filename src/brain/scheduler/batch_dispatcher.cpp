@@ -68,6 +68,8 @@ void BatchDispatcher::handle_batch_completion(BrainTime now, std::size_t worker_
     outcome = BatchOutcome::kUnrepresentative;
   }
   FinishedBatch batch = state_.workers.finish_batch(now - delivery_delay, worker_index, outcome);
+  state_.robots.prefetch_plans(
+      std::views::transform(batch.request_contexts, &RequestContext::robot_key));
   state_.timings.record_batch_end(now, worker_index, batch.request_contexts);
   defers_suspects_ |=
       batch.is_trial() && (std::ranges::any_of(faults, &InputFault::has_raised) ||
@@ -292,6 +294,8 @@ void BatchDispatcher::start_batch(BrainTime now, std::size_t worker_index, bool 
            : state_.admission.get_control().horizon / 2);
   std::vector<RequestContext> contexts;
   std::vector<PolicyInput> inputs;
+  state_.robots.prefetch_plans(batch_robots_);
+  state_.queue.prefetch_requests(batch_robots_);
   contexts.reserve(size);
   inputs.reserve(size);
   for (const RobotKey key : batch_robots_) {

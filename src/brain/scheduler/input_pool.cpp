@@ -1,6 +1,7 @@
 #include "brain/scheduler/input_pool.h"
 
 #include "support/common/datagram.h"
+#include "support/common/prefetch.h"
 
 namespace fleetbrain {
 namespace {
@@ -27,6 +28,13 @@ PolicyInput InputPool::take_input() {
   }
   PolicyInput input = std::move(inputs_.back());
   inputs_.pop_back();
+  // A worker has used these on another core. Each stage loads what the next one reads.
+  if (const std::size_t size = inputs_.size(); size > 2) {
+    prefetch_object(inputs_[size - 3]);
+    prefetch_elements(inputs_[size - 2].tensors);
+    prefetch_elements(inputs_[size - 2].joint_positions);
+    prefetch_elements(inputs_[size - 2].joint_velocities);
+  }
   return input;
 }
 

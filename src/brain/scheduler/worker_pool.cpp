@@ -101,6 +101,9 @@ void WorkerPool::start_batch(BrainTime now, std::size_t worker_index, std::size_
                                (superseded == nullptr || superseded->is_overdue());
     kind = has_reference ? BatchKind::kTimedTrial : BatchKind::kTrial;
   }
+  for (const RequestContext& request : request_contexts) {
+    ++running_counts_[request.robot_key];
+  }
   const Duration overrun_limit = scale_duration(horizon_, kHangFractionOfHorizon);
   worker.batch = {.worker_index = worker_index,
                   .size = batch_size,
@@ -114,6 +117,9 @@ void WorkerPool::start_batch(BrainTime now, std::size_t worker_index, std::size_
 }
 
 const WorkerBatch* WorkerPool::find_batch(RobotKey robot_key) const {
+  if (!running_counts_.contains(robot_key)) {
+    return nullptr;
+  }
   const WorkerBatch* newest = nullptr;
   for (const Worker& worker : workers_) {
     if (worker.batch && worker.batch->find_request(robot_key) != nullptr &&
@@ -175,6 +181,11 @@ FinishedBatch WorkerPool::finish_batch(BrainTime now, std::size_t worker_index,
   Worker& worker = workers_.at(worker_index);
   CHECK(worker.batch.has_value());
   FinishedBatch batch{*std::exchange(worker.batch, std::nullopt)};
+  for (const RequestContext& request : batch.request_contexts) {
+    if (const auto entry = running_counts_.find(request.robot_key); --entry->second == 0) {
+      running_counts_.erase(entry);
+    }
+  }
   batch.duration = std::max(now - batch.start_time - batch.pause_time, 0ns);
   batch.progress =
       now - batch.start_time >= batch.hang_timeout ? BatchProgress::kOverdue : batch.progress;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <optional>
 #include <vector>
 
@@ -132,7 +133,8 @@ class WorkerPool {
   void update_max_batch_size();
 
   std::vector<Worker> workers_;
-  BrainTime failure_time_ = BrainTime::min();  // Of the newest failed batch.
+  boost::unordered_flat_map<RobotKey, int> running_counts_;  // Of each robot's requests.
+  BrainTime failure_time_ = BrainTime::min();                // Of the newest failed batch.
   // The newest request that was computed without an overrun: without a task, and with one.
   std::array<TimelyRequest, 2> timely_requests_;
   CostModel cost_model_;
