@@ -54,20 +54,18 @@ class BrainCore::Implementation {
   void update_packet_limit(BrainTime now) {
     packet_limit.update_rates(now, scheduler.get_counters().held_chunk_count);
     scheduler.set_driver_limits(packet_limit.get_limits());
-    channels.set_skipping_copies(packet_limit.is_at_limit());
+    channels.set_at_packet_limit(packet_limit.is_at_limit());
   }
 
   // A shard may have opened the message before a revocation, or before a pause.
   void handle_message(BrainTime now, ReceivedMessage& received) {
     const ShardSettings& settings = *channels.get_settings();
-    received.is_sender_shed = false;
     if (settings.is_obsolete(received.identity)) {
       ++rejected_packet_count;
     } else if (now - received.arrival_time <= settings.max_packet_age) {
       RobotEntry& robot = robots.ensure_robot(received.get_key());
       robot.last_message_time = now;
       dispatch_message(now, received, robot);
-      received.is_sender_shed = robot.service.state == ServiceState::kShed;
     }
   }
 
@@ -87,21 +85,9 @@ class BrainCore::Implementation {
     } else if (uplink.has_probe()) {
       scheduler.get_reply_sender().reply_to_probe(now, arrival_time, source, robot, uplink.probe());
     } else if (uplink.has_boot_request() || uplink.has_sync_request()) {
+      ++ledger_call_count;
       ledger_link.forward_call(now, received.identity, source, uplink);
     }
-  }
-
-  void handle_inline_inbox(BrainTime now, BrainCore& core, PacketShard& shard) {
-    if (inline_inbox.is_empty()) {
-      return;
-    }
-    core.handle_inbox(now, inline_inbox);
-    for (const ReceivedMessage& message : inline_inbox.get_messages()) {
-      if (message.is_bulk) {
-        shard.record_verdict(message);
-      }
-    }
-    inline_inbox.clear();
   }
 
   ShardLink channels;
@@ -111,6 +97,7 @@ class BrainCore::Implementation {
   ChunkScheduler scheduler;
   LedgerLink ledger_link;
   Inbox inline_inbox;  // Of handle_datagram and handle_shard_timeout.
+  std::uint64_t ledger_call_count = 0;
   std::uint64_t rejected_packet_count = 0;
   VersionMismatches version_mismatches;
   BrainTime next_report_time;
@@ -154,13 +141,20 @@ PacketOutcome BrainCore::handle_datagram(BrainTime now, const ReceivedDatagram& 
                                          PacketShard& shard) {
   const PacketOutcome outcome =
       shard.receive_packet(now, datagram, *get_shard_settings(), implementation_->inline_inbox);
-  implementation_->handle_inline_inbox(now, *this, shard);
+  handle_inline_inbox(now);
   return outcome;
 }
 
 void BrainCore::handle_shard_timeout(BrainTime now, BrainTime read_time, PacketShard& shard) {
   shard.handle_timeout(read_time, implementation_->inline_inbox);
-  implementation_->handle_inline_inbox(now, *this, shard);
+  handle_inline_inbox(now);
+}
+
+void BrainCore::handle_inline_inbox(BrainTime now) {
+  if (Inbox& inbox = implementation_->inline_inbox; !inbox.is_empty()) {
+    handle_inbox(now, inbox);
+    inbox.clear();
+  }
 }
 
 void BrainCore::prefetch_robot(RobotKey key) const {
@@ -259,6 +253,11 @@ void BrainCore::set_driver_limits(const DriverLimits& limits) {
 
 const BrainCounters& BrainCore::get_counters() const {
   return implementation_->scheduler.get_counters();
+}
+
+PacketCounts BrainCore::get_packet_counts() const {
+  const BrainCounters& counters = get_counters();
+  return {counters.request_count, counters.probe_count, implementation_->ledger_call_count};
 }
 
 BrainStatus BrainCore::get_status(BrainTime now) const {

@@ -7,6 +7,7 @@
 #include "brain/brain_environment.h"
 #include "brain/brain_status.h"
 #include "brain/transport/bulk_admission.h"
+#include "brain/transport/packet_capacity_meter.h"
 #include "config/cluster_config.h"
 #include "protocol/cluster_secrets.h"
 
@@ -26,7 +27,7 @@ class BrainCore {
             BrainEnvironment& environment);
   ~BrainCore();
 
-  // Takes what PacketShards have put into `inbox`, and sets each ReceivedMessage::is_sender_shed.
+  // Takes what PacketShards have put into `inbox`.
   // Batches start in handle_timeout, so drain the socket first.
   void handle_inbox(BrainTime now, Inbox& inbox);
   // The argument of PacketShard::receive_packet. Any handle_* call can replace the pointer.
@@ -69,10 +70,14 @@ class BrainCore {
   void set_decoding_limits(const DecodingLimits& limits);
   void set_driver_limits(const DriverLimits& limits);
   [[nodiscard]] const BrainCounters& get_counters() const;
+  [[nodiscard]] PacketCounts get_packet_counts() const;
   [[nodiscard]] BrainStatus get_status(BrainTime now) const;
 
  private:
   class Implementation;
+
+  void handle_inline_inbox(BrainTime now);
+
   std::unique_ptr<Implementation> implementation_;
 };
 

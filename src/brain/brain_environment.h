@@ -20,6 +20,9 @@ struct DriverLimits {
   // The part of capacity_hz that probes take. It lowers rates, but starts no shedding, because a
   // shed robot probes its standby.
   double probe_rate_hz = 0;
+  // Beyond capacity_hz, for probes and the requests of shed robots. Only their excess over it
+  // lowers the capacity; PacketLimit subtracts it.
+  double spare_hz = 0;
   // The retry_after of a shed robot, which bounds the time from its readmission to its next
   // request. PacketLimit raises it.
   Duration shed_retry_time = 400ms;
@@ -53,11 +56,19 @@ struct DecodingJob {
   std::shared_ptr<FrameDecoding> frame;  // nullptr for a request without video.
 };
 
+// What a message says about its robot.
+enum class ServiceVerdict : std::uint8_t {
+  kNone,
+  kServed,     // Its requests are computed.
+  kSuspended,  // It must wait before its next request.
+};
+
 struct OutgoingMessage {
   RobotKey robot_key = 0;
   Endpoint destination;
   std::string_view bytes;  // An encoded DownlinkMessage, valid only during the call.
   Duration lifetime{};     // See Channel::send_message.
+  ServiceVerdict verdict = ServiceVerdict::kNone;
 };
 
 struct QuarantineEvent {

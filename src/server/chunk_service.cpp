@@ -13,6 +13,8 @@ namespace {
 
 constexpr Duration kWarmUpRetryDelay = 200ms;
 constexpr Duration kHealthCheckInterval = 100ms;
+// About what it takes to wake a thread on an idle virtual CPU.
+constexpr Duration kMutexSpinTime = 30us;
 // Between two wake-ups of the ledger thread, which can be on the same core.
 constexpr Duration kHighRateSubmissionInterval = 16ms;
 
@@ -52,7 +54,9 @@ void log_quarantine(const QuarantineEvent& event) {
 
 ChunkService::ChunkService(ChunkServiceOptions options)
     : options_(std::move(options)),
-      shards_(std::move(options_.socket), options_.cluster_secrets, count_usable_cores()),
+      core_count_(count_usable_cores()),
+      shards_(std::move(options_.socket), options_.cluster_secrets, core_count_),
+      mutex_(core_count_ > 1 ? kMutexSpinTime : 0ns),
       workers_(options_.policies.size()),
       core_(read_brain_clock(), options_.config, options_.brain_id, options_.cluster_secrets,
             generate_secret_key(), *this),
@@ -182,7 +186,7 @@ void ChunkService::handle_decoding_completion(std::size_t decoder_index,
   }
 }
 
-void ChunkService::unlock_core(std::unique_lock<std::mutex>& lock,
+void ChunkService::unlock_core(std::unique_lock<PriorityMutex>& lock,
                                const std::function<void()>& action) {
   auto jobs = std::exchange(decoding_jobs_, {});
   const auto quarantines = std::exchange(quarantines_, {});
@@ -203,6 +207,7 @@ void ChunkService::unlock_core(std::unique_lock<std::mutex>& lock,
 
 void ChunkService::run_chunk_thread() {
   pthread_setname_np(pthread_self(), "chunk");
+  shards_.get_cpu_meter().add_current_thread();
   Inbox inbox;
   while (true) {
     waiter_.wait_for_event();
@@ -221,6 +226,7 @@ void ChunkService::run_chunk_thread() {
 
 void ChunkService::run_worker(std::size_t worker_index) {
   pthread_setname_np(pthread_self(), "worker");
+  shards_.get_cpu_meter().add_current_thread();
   Worker& worker = workers_[worker_index];
   while (true) {
     const BrainTime start_time = read_brain_clock();
@@ -286,7 +292,7 @@ Result<> ChunkService::compute_batches(std::size_t worker_index, Duration warm_u
     const std::span<const InputFault> faults = compute_chunks(*worker.policy, *inputs, chunks);
     const BrainTime finish_time = read_brain_clock();
     shards_.read_deferred_packets(inbox);
-    lock.lock();
+    lock = mutex_.lock_with_priority();
     const BrainTime start_time = read_brain_clock();
     core_.recycle_inputs(*std::move(inputs));
     handle_deferred_input(inbox);
@@ -313,7 +319,7 @@ void ChunkService::handle_deferred_input(Inbox& inbox) {
   read_time_ = read_brain_clock();
   if (!inbox.is_empty()) {
     core_.handle_inbox(read_time_, inbox);
-    shards_.finish_inbox(inbox);
+    inbox.clear();
   }
 }
 
@@ -349,13 +355,14 @@ void ChunkService::finish_events(BrainTime start_time) {
     options_.submit_ledger_requests(std::exchange(requests_, {}));
   }
   now = read_brain_clock();
-  const BrainCounters& counters = core_.get_counters();
-  capacity_meter_.set_shard_utilization(shards_.get_utilization());
-  capacity_meter_.record_busy_interval(start_time, now, counters.request_count,
-                                       counters.probe_count);
-  core_.set_driver_limits({capacity_meter_.get_capacity_hz(),
-                           capacity_meter_.is_rate_high() ? ReadPacer::kHighRateReadDelay : 0ns,
-                           capacity_meter_.get_probe_rate_hz()});
+  if (capacity_meter_.record_busy_interval(start_time, now)) {
+    update_capacity(now);
+  }
+  core_.set_driver_limits(
+      {.capacity_hz = capacity_meter_.get_capacity_hz(),
+       .read_delay = capacity_meter_.is_rate_high() ? ReadPacer::kHighRateReadDelay : 0ns,
+       .probe_rate_hz = capacity_meter_.get_probe_rate_hz(),
+       .spare_hz = capacity_meter_.get_spare_hz()});
   const bool are_reads_deferred =
       shards_.allow_deferral(std::ranges::all_of(workers_, &Worker::is_busy));
   read_time_ = are_reads_deferred && is_deferring_ ? read_time_ : now;
@@ -367,6 +374,22 @@ void ChunkService::finish_events(BrainTime start_time) {
       waiter_.get_deadline() <= now) {
     waiter_.set_deadline(now, deadline);
   }
+}
+
+void ChunkService::update_capacity(BrainTime now) {
+  PacketCounts counts = core_.get_packet_counts();
+  counts.discarded_count = shards_.count_discarded_packets();
+  double busy_core_count = 0;
+  // Reading the clocks costs more than an ordinary brain should pay.
+  if (capacity_meter_.is_rate_high()) {
+    const Duration start_cpu_time =
+        std::exchange(cpu_time_, shards_.get_cpu_meter().read_total_time());
+    busy_core_count = to_seconds(cpu_time_ - start_cpu_time) /
+                      to_seconds(now - std::exchange(cpu_sample_time_, now));
+  }
+  capacity_meter_.finish_window(
+      now, counts,
+      std::max(shards_.get_utilization(), busy_core_count / static_cast<double>(core_count_)));
 }
 
 void ChunkService::set_deferring(bool is_deferring) {

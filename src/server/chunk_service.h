@@ -14,6 +14,7 @@
 #include "brain/transport/packet_capacity_meter.h"
 #include "config/key_revocations.h"
 #include "server/decoding_pool.h"
+#include "server/priority_mutex.h"
 #include "server/shard_service.h"
 
 namespace fleetbrain {
@@ -99,23 +100,28 @@ class ChunkService final : private BrainEnvironment {
   void set_dscp(int dscp);
   // Releases `lock` and calls `action`. Then does what the core has left for after that: it wakes
   // the decoders that have new jobs, sends the messages, and writes the log.
-  void unlock_core(std::unique_lock<std::mutex>& lock, const std::function<void()>& action = {});
+  void unlock_core(std::unique_lock<PriorityMutex>& lock, const std::function<void()>& action = {});
 
   // These require `mutex_`.
   void handle_deferred_input(Inbox& inbox);
   void deliver_ledger_responses();
   void publish_shard_settings();
+  void update_capacity(BrainTime now);
   // Runs due timeouts, submits the ledger requests, and sets the timer. The
   // calling thread has held the mutex since `start_time`.
   void finish_events(BrainTime start_time);
   void set_deferring(bool is_deferring);
 
   ChunkServiceOptions options_;
+  std::size_t core_count_;
   ShardService shards_;
-  std::mutex mutex_;
+  // Workers have priority, so that new requests do not displace the answers to earlier ones.
+  PriorityMutex mutex_;
   std::atomic<bool> is_stopping_ = false;
   std::deque<Worker> workers_;
   PacketCapacityMeter capacity_meter_;
+  BrainTime cpu_sample_time_;
+  Duration cpu_time_{};  // Of the shards and the workers, at that time.
   EventWaiter waiter_;   // Of the chunk thread.
   BrainTime read_time_;  // Of the deferred input.
   std::shared_ptr<const ShardSettings> shard_settings_;

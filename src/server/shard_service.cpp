@@ -31,8 +31,7 @@ ShardService::ShardService(std::unique_ptr<DatagramSocket> socket,
   set_aes_decryptor_factory(&create_gcrypt_decryptor);
   add_driver(std::move(socket));
   if (const Result<> result = open_siblings(); result) {
-    // Robots that get no chunk probe several times per request, which must not displace requests.
-    drivers_.front().set_packet_quota(ReadPacer::kHighRatePacketCount * shards_.get_shard_count());
+    drivers_.front().mark_urgent();
   } else {
     log_event(LogLevel::kWarning, "packet_steering_failed", {{"error", result.error().message}});
     while (drivers_.size() > 1) {
@@ -102,18 +101,17 @@ void ShardService::read_deferred_packets(Inbox& inbox) {
   get_owner(0).read_deferred_packets(inbox);
 }
 
-void ShardService::finish_inbox(Inbox& inbox) {
-  for (const ReceivedMessage& message : inbox.get_messages()) {
-    if (message.is_bulk) {
-      shards_.get_shard(shards_.find_shard_index(message.get_key()))
-          .access_shard([&](PacketShard& shard) { shard.record_verdict(message); });
-    }
+std::uint64_t ShardService::count_discarded_packets() const {
+  std::uint64_t count = 0;
+  for (const SocketDriver& driver : drivers_) {
+    count += driver.get_discarded_count();
   }
-  inbox.clear();
+  return count;
 }
 
 void ShardService::run_thread(SocketDriver& driver) {
   pthread_setname_np(pthread_self(), "shard");
+  cpu_meter_.add_current_thread();
   Inbox inbox;
   BrainTime backlog_start_time = BrainTime::max();
   while (!is_stopping_) {
@@ -121,7 +119,7 @@ void ShardService::run_thread(SocketDriver& driver) {
     const bool has_backlog = driver.serve_socket(inbox);
     if (!inbox.is_empty()) {
       driver.record_busy_time(handle_inbox_(inbox));
-      finish_inbox(inbox);
+      inbox.clear();
     }
     const BrainTime now = read_brain_clock();
     backlog_start_time = has_backlog ? std::min(backlog_start_time, now) : BrainTime::max();

@@ -7,6 +7,7 @@
 #include <thread>
 #include <vector>
 
+#include "server/cpu_meter.h"
 #include "server/socket_driver.h"
 
 namespace fleetbrain {
@@ -37,10 +38,12 @@ class ShardService {
   // Sends a few messages on the calling thread, and hands more over to the service's threads.
   void flush_messages();
 
-  // See SocketDriver. Pass the inbox to finish_inbox once the BrainCore has handled it.
+  // See SocketDriver.
   bool allow_deferral(bool is_allowed);
   void read_deferred_packets(Inbox& inbox);
-  void finish_inbox(Inbox& inbox);
+  [[nodiscard]] std::uint64_t count_discarded_packets() const;
+  // It has the service's threads.
+  [[nodiscard]] CpuMeter& get_cpu_meter() { return cpu_meter_; }
 
   // The busy fraction that the busiest thread would have if all of them were used.
   [[nodiscard]] double get_utilization() const { return utilization_; }
@@ -59,6 +62,7 @@ class ShardService {
   void set_thread_count(BrainTime now, std::size_t thread_count);
 
   ShardTable shards_;
+  CpuMeter cpu_meter_;
   // The first gets the urgent packets, or all if it is the only one.
   std::deque<SocketDriver> drivers_;
   InboxHandler handle_inbox_;

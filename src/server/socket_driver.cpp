@@ -15,6 +15,10 @@ constexpr double kMaxBufferFillBytesPerSecond = 2 * 1.25e9;
 constexpr Duration kMaxReadDuration = 10ms;
 // Of one read at a high rate. It bounds the wait of other threads for the core.
 constexpr std::size_t kMaxHighRatePacketCount = 128;
+// For each shard and ReadPacer::kHighRateInterval. Robots that get no chunk probe several times for
+// each request. The second quota takes about 4% of the CPU time.
+constexpr std::size_t kUrgentQuota = 64;
+constexpr std::size_t kUrgentQuotaAtLimit = 16;
 // After EAGAIN. A default send buffer drains in 2 ms at 1 Gbit/s.
 constexpr Duration kSendRetryInterval = 1ms;
 
@@ -135,19 +139,21 @@ void SocketDriver::send_messages(BrainTime now) {
 
 void SocketDriver::read_packets(BrainTime start_time, Inbox& inbox) {
   const bool is_rate_high = pacer_.is_rate_high(start_time);
-  const std::size_t quota = is_rate_high ? packet_quota_.load() : SIZE_MAX;
-  const std::size_t packet_limit =
-      is_rate_high && quota == SIZE_MAX ? kMaxHighRatePacketCount : quota;
   const std::shared_ptr<const ShardSettings> settings = shards_.get_settings();
+  std::size_t packet_limit = is_rate_high ? kMaxHighRatePacketCount : SIZE_MAX;
+  if (is_urgent_ && is_rate_high) {
+    packet_limit = (settings->is_at_packet_limit ? kUrgentQuotaAtLimit : kUrgentQuota) *
+                   shards_.get_shard_count();
+  }
   ReadResult result;
   // A batch of bulk packets can take milliseconds, and its messages must not wait for another.
   do {
-    receive_batch(is_rate_high ? ReadPacer::kHighRateAgeLimit : Duration::max(), *settings, inbox,
-                  result);
+    receive_batch(std::min(packet_limit - result.small_packet_count, DatagramSocket::kBatchSize),
+                  is_rate_high && !is_urgent_, *settings, inbox, result);
   } while (!socket_->was_emptied() && !result.has_bulk_packet &&
            result.small_packet_count < packet_limit &&
            read_brain_clock() < start_time + kMaxReadDuration);
-  result.has_backlog = !socket_->was_emptied() && quota == SIZE_MAX;
+  result.has_backlog = !socket_->was_emptied() && !(is_urgent_ && is_rate_high);
   const ShardSet own_shards = own_shards_;
   for (std::size_t index = 0; index < own_shards.size(); ++index) {
     // Without a deadline, a shard has nothing to do.
@@ -158,28 +164,34 @@ void SocketDriver::read_packets(BrainTime start_time, Inbox& inbox) {
       });
     }
   }
+  discarded_count_ += result.discarded_count;
   pacer_.record_read(start_time, result);
 }
 
-void SocketDriver::receive_batch(Duration age_limit, const ShardSettings& settings, Inbox& inbox,
-                                 ReadResult& result) {
+void SocketDriver::receive_batch(std::size_t max_count, bool is_selective,
+                                 const ShardSettings& settings, Inbox& inbox, ReadResult& result) {
   const BrainTime start_time = read_brain_clock();
-  const std::span<const ReceivedDatagram> datagrams = socket_->receive_batch();
+  const std::span<const ReceivedDatagram> datagrams = socket_->receive_batch(max_count);
   const BrainTime now = read_brain_clock();
   read_time_ = socket_->was_emptied() ? start_time : datagrams.back().arrival_time;
   std::array<std::int64_t, ShardTable::kMaxShardCount> bulk_counts{};
   for (const ReceivedDatagram& datagram : datagrams) {
-    const bool is_bulk = is_bulk_packet(datagram.packet);
-    if (is_bulk || now - datagram.arrival_time <= age_limit) {
-      const RobotKey key = read_robot_key(datagram.packet);
-      const std::size_t index = shards_.find_shard_index(key);
+    const RobotKey key = read_robot_key(datagram.packet);
+    const std::size_t index = shards_.find_shard_index(key);
+    bool is_admitted = true;
+    if (is_bulk_packet(datagram.packet)) {
+      ++bulk_counts[index];
+    } else {
+      shards_.get_shard(index).access_shard([&](PacketShard& shard) {
+        is_admitted = !is_selective || shard.admit_small_packet(key, now - datagram.arrival_time);
+        if (is_admitted) {
+          shard.prefetch_channel(key);
+        }
+      });
+      ++(is_admitted ? result.small_packet_count : result.discarded_count);
+    }
+    if (is_admitted) {
       shard_datagrams_[index].push_back(&datagram);
-      bulk_counts[index] += is_bulk ? 1 : 0;
-      result.small_packet_count += is_bulk ? 0 : 1;
-      if (!is_bulk && datagrams.size() > 1) {
-        shards_.get_shard(index).access_shard(
-            [&](const PacketShard& shard) { shard.prefetch_channel(key); });
-      }
     }
   }
   // The time of the system call is divided evenly among the packets.

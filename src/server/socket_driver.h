@@ -26,10 +26,11 @@ class SocketDriver {
                std::function<void(std::size_t shard_index)> wake_owner);
 
   [[nodiscard]] DatagramSocket& get_socket() { return *socket_; }
-  // These two take effect after the next wake-up.
+  // It takes effect after the next wake-up.
   void set_own_shards(ShardSet shards) { own_shards_ = shards; }
-  // At a high rate, at most this many packets are read in each interval, despite a backlog.
-  void set_packet_quota(std::size_t packet_count) { packet_quota_ = packet_count; }
+  // Call it before any other method. The socket gets only probes and resend requests. At a high
+  // rate it reads only a quota of them, and leaves the excess for the kernel to drop.
+  void mark_urgent() { is_urgent_ = true; }
   void wake_thread();
 
   void wait_for_work();
@@ -50,6 +51,8 @@ class SocketDriver {
   // The total time in which any thread has used the socket or has handled its messages.
   [[nodiscard]] Duration get_busy_time() const { return Duration{busy_time_ns_}; }
   void record_busy_time(Duration duration);
+  // See PacketShard::admit_small_packet.
+  [[nodiscard]] std::uint64_t get_discarded_count() const { return discarded_count_; }
 
  private:
   struct MessageQueue {
@@ -61,8 +64,8 @@ class SocketDriver {
   // These require `mutex_`.
   void send_messages(BrainTime now);
   void read_packets(BrainTime start_time, Inbox& inbox);
-  void receive_batch(Duration age_limit, const ShardSettings& settings, Inbox& inbox,
-                     ReadResult& result);
+  void receive_batch(std::size_t max_count, bool is_selective, const ShardSettings& settings,
+                     Inbox& inbox, ReadResult& result);
   void access_shard(std::size_t index, const auto& function);
   // Sends the sealed packets, and decides what wakes the thread next.
   void finish_work(BrainTime start_time);
@@ -72,7 +75,8 @@ class SocketDriver {
   ShardTable& shards_;
   std::function<void(std::size_t)> wake_owner_;
   std::atomic<ShardSet> own_shards_{ShardSet{}};
-  std::atomic<std::size_t> packet_quota_ = SIZE_MAX;
+  bool is_urgent_ = false;
+  std::atomic<std::uint64_t> discarded_count_ = 0;
   std::atomic<std::int64_t> busy_time_ns_ = 0;
   std::atomic<bool> is_woken_ = false;
   bool is_readable_ = false;  // Only the driver's thread uses it.

@@ -60,6 +60,11 @@ bool ChannelTable::is_probable_copy(RobotKey key, const ReceivedDatagram& datagr
          datagram.arrival_time - robot->last_packet_time < kMaxCopyDelay;
 }
 
+ServiceVerdict ChannelTable::get_verdict(RobotKey key) const {
+  const RobotChannel* robot = find_channel(key);
+  return robot != nullptr ? robot->verdict : ServiceVerdict::kNone;
+}
+
 void ChannelTable::prefetch_channel(RobotKey key) const {
   if (const RobotChannel* robot = find_channel(key)) {
     prefetch_object(*robot);
@@ -72,6 +77,7 @@ void ChannelTable::send_message(BrainTime now, const OutgoingMessage& message) {
     robot->channel.send_encoded_message(now.time_since_epoch(), message.destination, message.bytes,
                                         message.lifetime);
     track_transfer(message.robot_key, *robot);
+    robot->verdict = message.verdict == ServiceVerdict::kNone ? robot->verdict : message.verdict;
   }
 }
 

@@ -29,6 +29,8 @@ class ChannelTable {
                            proto::UplinkMessage& message, FragmentFilter* filter);
   // Whether the packet is probably a copy of the robot's newest request, without opening it.
   [[nodiscard]] bool is_probable_copy(RobotKey key, const ReceivedDatagram& datagram) const;
+  // Of the newest message to the robot that has had one.
+  [[nodiscard]] ServiceVerdict get_verdict(RobotKey key) const;
   void prefetch_channel(RobotKey key) const;
   // Does nothing if the robot's entry is gone.
   void send_message(BrainTime now, const OutgoingMessage& message);
@@ -46,6 +48,7 @@ class ChannelTable {
     BrainTime last_packet_time;
     // The size of the newest packet, if it was a request that the robot sends copies of, or else 0.
     std::size_t copied_packet_bytes = 0;
+    ServiceVerdict verdict = ServiceVerdict::kNone;
   };
 
   // Returns nullptr if there is no entry.

@@ -19,8 +19,6 @@ struct ReceivedMessage {
   // The message was dropped at the packet limit. It is a chunk request with only the fields of its
   // first fragment, which suffice to refuse it.
   bool is_dropped = false;
-  // Set by the BrainCore, for PacketShard::record_verdict.
-  bool is_sender_shed = false;
   proto::UplinkMessage message;
 
   [[nodiscard]] RobotKey get_key() const {

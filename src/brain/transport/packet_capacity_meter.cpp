@@ -3,30 +3,41 @@
 #include <algorithm>
 
 namespace fleetbrain {
+namespace {
 
-void PacketCapacityMeter::record_busy_interval(BrainTime start_time, BrainTime end_time,
-                                               std::uint64_t request_count,
-                                               std::uint64_t probe_count) {
+// Of the time of a request (journal/decisions/brain/receive_shards.md).
+constexpr double kLedgerCallCost = 0.5;
+constexpr double kDiscardCost = 0.07;
+
+}  // namespace
+
+bool PacketCapacityMeter::record_busy_interval(BrainTime start_time, BrainTime end_time) {
   busy_time_ += std::min(end_time - start_time, kMaxBusyInterval);
-  const Duration window = end_time - window_start_time_;
-  if (window < kWindow) {
-    return;
-  }
-  const auto count = static_cast<double>(request_count - window_start_request_count_);
-  is_rate_high_ = count >= kMinRateHz * to_seconds(window);
-  const double window_probe_count =
-      is_rate_high_ ? static_cast<double>(probe_count - window_start_probe_count_) : 0;
-  probe_rate_hz_ += kWindowWeight * (window_probe_count / to_seconds(window) - probe_rate_hz_);
-  const double busy_s = std::max(to_seconds(busy_time_), shard_utilization_ * to_seconds(window));
-  const double sample = is_rate_high_ ? busy_s / (count + window_probe_count) : 0;
+  return end_time - window_start_time_ >= kWindow;
+}
+
+void PacketCapacityMeter::finish_window(BrainTime now, const PacketCounts& counts,
+                                        double utilization) {
+  const double window_s = to_seconds(now - window_start_time_);
+  const auto compute_rate_hz = [&](std::uint64_t PacketCounts::*count) {
+    return static_cast<double>(counts.*count - window_start_counts_.*count) / window_s;
+  };
+  const double request_hz = compute_rate_hz(&PacketCounts::request_count);
+  is_rate_high_ = request_hz >= kMinRateHz;
+  const double probe_hz = is_rate_high_ ? compute_rate_hz(&PacketCounts::probe_count) : 0;
+  probe_rate_hz_ += kWindowWeight * (probe_hz - probe_rate_hz_);
+  const double total_hz = request_hz + probe_hz +
+                          kLedgerCallCost * compute_rate_hz(&PacketCounts::ledger_call_count) +
+                          kDiscardCost * compute_rate_hz(&PacketCounts::discarded_count);
+  const double sample =
+      is_rate_high_ ? std::max(to_seconds(busy_time_) / window_s, utilization) / total_hz : 0;
   seconds_per_request_ += kWindowWeight * (sample - seconds_per_request_);
   capacity_hz_ = seconds_per_request_ > 0
                      ? std::max(kMaxBusyFraction / seconds_per_request_, kMinRateHz)
                      : std::numeric_limits<double>::infinity();
-  window_start_time_ = end_time;
+  window_start_time_ = now;
   busy_time_ = {};
-  window_start_request_count_ = request_count;
-  window_start_probe_count_ = probe_count;
+  window_start_counts_ = counts;
 }
 
 }  // namespace fleetbrain

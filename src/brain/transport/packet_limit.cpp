@@ -75,7 +75,10 @@ void PacketLimit::update_shed_count(BrainTime now, std::size_t shed_robot_count)
 
 DriverLimits PacketLimit::get_limits() const {
   DriverLimits limits = driver_limits_;
-  limits.capacity_hz = subtract_rate(limits.capacity_hz, mean_held_rate_hz_ + shed_rate_hz_);
+  limits.capacity_hz = subtract_rate(
+      limits.capacity_hz, mean_held_rate_hz_ + std::max(shed_rate_hz_ - limits.spare_hz, 0.0));
+  limits.probe_rate_hz =
+      std::max(limits.probe_rate_hz - std::max(limits.spare_hz - shed_rate_hz_, 0.0), 0.0);
   limits.shed_retry_time = shed_retry_time_;
   limits.is_at_packet_limit = is_at_limit();
   if (total_load_.get_utilization() >= kMinMeasuredUtilization) {

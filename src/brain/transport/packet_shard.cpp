@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "brain/transport/read_pacer.h"
 #include "brain/transport/request_prefix.h"
 #include "support/common/bytes.h"
 
@@ -10,8 +11,30 @@ namespace {
 
 // Far beyond the lifetime of any message.
 constexpr Duration kSenderLifetime = 10s;
+// A packet that has waited for more than a few reads is in a backlog.
+constexpr Duration kBacklogAge = 3 * ReadPacer::kHighRateInterval;
+// In a short backlog, other robots still get one packet for this many of served robots. One that
+// has become active can then displace an idle one.
+constexpr int kServedPacketsPerOther = 16;
+constexpr Duration kLongBacklogAge = 2 * kBacklogAge;
+static_assert(kLongBacklogAge < ReadPacer::kHighRateAgeLimit);
 
 }  // namespace
+
+bool PacketShard::admit_small_packet(RobotKey key, Duration age) {
+  if (age <= kBacklogAge || age > ReadPacer::kHighRateAgeLimit) {
+    return age <= kBacklogAge;
+  }
+  if (channels_.get_verdict(key) == ServiceVerdict::kServed) {
+    served_packet_count_ = std::min(served_packet_count_ + 1, kServedPacketsPerOther);
+    return true;
+  }
+  if (age > kLongBacklogAge || served_packet_count_ < kServedPacketsPerOther) {
+    return false;
+  }
+  served_packet_count_ = 0;
+  return true;
+}
 
 PacketOutcome PacketShard::receive_packet(BrainTime now, const ReceivedDatagram& datagram,
                                           const ShardSettings& settings, Inbox& inbox) {
@@ -34,7 +57,7 @@ PacketOutcome PacketShard::receive_packet(BrainTime now, const ReceivedDatagram&
     outcome = PacketOutcome::kRejected;
   } else if (now - datagram.arrival_time <= settings.max_packet_age &&
              !(message.is_bulk ? is_skippable(packet)
-                               : settings.skips_copies &&
+                               : settings.is_at_packet_limit &&
                                      channels_.is_probable_copy(message.get_key(), datagram))) {
     outcome = open_packet(datagram, inbox);
   }
@@ -82,7 +105,9 @@ bool PacketShard::admit_fragment(Duration now, const Fragment& fragment) {
   if (decision == sender.decisions.end()) {
     const bool is_admitted = admission_.admit_message(
         BrainTime{now}, fragment.layout.get_sealed_bytes(), sender.drop_count,
-        sender.is_shed ? std::optional(sender.last_admission_time) : std::nullopt);
+        channels_.get_verdict(current_->get_key()) == ServiceVerdict::kSuspended
+            ? std::optional(sender.last_admission_time)
+            : std::nullopt);
     sender.last_admission_time = is_admitted ? BrainTime{now} : sender.last_admission_time;
     sender.drop_count = is_admitted ? 0 : sender.drop_count + 1;
     sender.last_decision_time = BrainTime{now};

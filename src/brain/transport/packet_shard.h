@@ -33,6 +33,10 @@ class PacketShard final : private FragmentFilter {
         cluster_secrets_(cluster_secrets),
         channels_(cluster_secrets, random_seed, sink) {}
 
+  // At a high packet rate, call it for each packet that is not bulk, and discard the packet if it
+  // returns false. A backlog then delays and drops the packets of served robots last: a robot
+  // without a reply sends probes and copies, which would displace further robots.
+  bool admit_small_packet(RobotKey key, Duration age);
   // Adds the message that the packet completes to `inbox`.
   PacketOutcome receive_packet(BrainTime now, const ReceivedDatagram& datagram,
                                const ShardSettings& settings, Inbox& inbox);
@@ -41,10 +45,6 @@ class PacketShard final : private FragmentFilter {
   void prefetch_channel(RobotKey key) const { channels_.prefetch_channel(key); }
   // The time that it took to read and handle bulk packets (is_bulk_packet).
   void record_bulk_time(Duration duration) { admission_.record_busy_time(duration); }
-  // Call it for each bulk message, once the BrainCore has handled it.
-  void record_verdict(const ReceivedMessage& message) {
-    senders_[message.get_key()].is_shed = message.is_sender_shed;
-  }
   void send_message(BrainTime now, const OutgoingMessage& message) {
     channels_.send_message(now, message);
   }
@@ -68,7 +68,6 @@ class PacketShard final : private FragmentFilter {
     int drop_count = 0;                 // In a row.
     BrainTime last_decision_time;
     BrainTime last_admission_time = BrainTime::min();
-    bool is_shed = false;
     std::unique_ptr<PacketCipher> cipher;  // For is_skippable; exists if drop_count > 0.
   };
 
@@ -84,6 +83,7 @@ class PacketShard final : private FragmentFilter {
   BulkAdmission admission_;
   boost::unordered_flat_map<RobotKey, Sender> senders_;
   ReceivedMessage* current_ = nullptr;  // Of the packet in receive_packet.
+  int served_packet_count_ = 0;         // In a backlog, since the newest packet of another robot.
   BrainTime next_sweep_time_ = BrainTime::min();
 };
 

@@ -3,11 +3,22 @@
 #include "protocol/sync_delays.h"
 
 namespace fleetbrain {
+namespace {
+
+ServiceVerdict get_verdict(const proto::DownlinkMessage& message) {
+  if (message.go_local().retry_after_ns() > 0) {
+    return ServiceVerdict::kSuspended;
+  }
+  return message.has_chunk() || message.has_go_local() ? ServiceVerdict::kServed
+                                                       : ServiceVerdict::kNone;
+}
+
+}  // namespace
 
 void ShardLink::send_message(BrainTime now, RobotKey key, const Endpoint& destination,
                              const proto::DownlinkMessage& message, Duration lifetime) {
   message.SerializeToString(&bytes_);
-  environment_.send_message(now, {key, destination, bytes_, lifetime});
+  environment_.send_message(now, {key, destination, bytes_, lifetime, get_verdict(message)});
   send_deferred_message(now, key);
 }
 
@@ -59,9 +70,10 @@ void ShardLink::update_config(const ClusterConfig& config) {
   });
 }
 
-void ShardLink::set_skipping_copies(bool skips_copies) {
-  if (skips_copies != settings_->skips_copies) {
-    edit_settings([&](ShardSettings& settings) { settings.skips_copies = skips_copies; });
+void ShardLink::set_at_packet_limit(bool is_at_packet_limit) {
+  if (is_at_packet_limit != settings_->is_at_packet_limit) {
+    edit_settings(
+        [&](ShardSettings& settings) { settings.is_at_packet_limit = is_at_packet_limit; });
   }
 }
 

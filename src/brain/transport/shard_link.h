@@ -33,7 +33,7 @@ class ShardLink {
     return settings_;
   }
   void update_config(const ClusterConfig& config);
-  void set_skipping_copies(bool skips_copies);
+  void set_at_packet_limit(bool is_at_packet_limit);
   // Replaces the site's list of revoked keys.
   void set_revocations(SiteId site_id, const proto::LoadReportReply& reply);
   void add_revocation(RobotKey key, std::uint32_t min_key_generation);

@@ -14,7 +14,7 @@ struct ShardSettings {
   std::optional<std::set<SiteId>> site_ids;  // Absent for all sites.
   std::map<RobotKey, std::uint32_t> min_key_generations;
   Duration max_packet_age = Duration::max();
-  bool skips_copies = false;
+  bool is_at_packet_limit = false;  // Copies of requests are discarded.
 
   // Whether the robot's site has been removed, or its key has been revoked.
   [[nodiscard]] bool is_obsolete(const RobotIdentity& identity) const {

@@ -75,7 +75,7 @@ DatagramSocket::DatagramSocket(FileDescriptor descriptor)
         local_addresses_->set_source_address(destination, header);
       }) {}
 
-std::span<const ReceivedDatagram> DatagramSocket::receive_batch() {
+std::span<const ReceivedDatagram> DatagramSocket::receive_batch(std::size_t max_count) {
   // The kernel has modified only the headers that the last call filled.
   for (std::size_t index = 0; index < filled_slot_count_; ++index) {
     Slot& slot = slots_[index];
@@ -89,8 +89,9 @@ std::span<const ReceivedDatagram> DatagramSocket::receive_batch() {
   }
   // Read before the call, so that it is a lower bound even if the process is paused after it.
   const BrainTime start_time = read_brain_clock();
-  filled_slot_count_ =
-      std::max(0, recvmmsg(descriptor_.get(), headers_.data(), kBatchSize, 0, nullptr));
+  filled_slot_count_ = std::max(0, recvmmsg(descriptor_.get(), headers_.data(),
+                                            static_cast<unsigned>(max_count), 0, nullptr));
+  was_emptied_ = filled_slot_count_ < max_count;
   const BrainTime now = read_brain_clock();
   for (std::size_t index = filled_slot_count_; index-- > 0;) {
     slots_[index].arrival_time =

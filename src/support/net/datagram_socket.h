@@ -31,12 +31,12 @@ class DatagramSocket final : public DatagramSink {
   // The program chooses among this socket and its siblings; see SO_ATTACH_REUSEPORT_CBPF.
   Result<> attach_steering_program(std::vector<sock_filter> instructions);
 
-  // Reads up to kBatchSize buffers, each one packet or several that the kernel has coalesced
-  // (UDP_GRO). The results are valid until the next call. A packet above kMaxPacketBytes is
-  // returned empty.
-  std::span<const ReceivedDatagram> receive_batch();
+  // Reads up to `max_count` <= kBatchSize buffers, each one packet or several that the kernel has
+  // coalesced (UDP_GRO). The results are valid until the next call. A packet above kMaxPacketBytes
+  // is returned empty.
+  std::span<const ReceivedDatagram> receive_batch(std::size_t max_count = kBatchSize);
   // Whether the last receive_batch has reached the end of the socket's queue.
-  [[nodiscard]] bool was_emptied() const { return filled_slot_count_ < kBatchSize; }
+  [[nodiscard]] bool was_emptied() const { return was_emptied_; }
   // Queues the packet until flush_batch, or until the batch is full.
   void send_datagram(const Endpoint& destination, std::string_view packet) override {
     output_.push_packet(destination, packet);
@@ -70,6 +70,7 @@ class DatagramSocket final : public DatagramSink {
   // Uninitialized, so that only the pages that packets reach become resident.
   std::unique_ptr<Buffers> buffers_ = std::make_unique_for_overwrite<Buffers>();
   std::size_t filled_slot_count_ = kBatchSize;
+  bool was_emptied_ = false;
   std::vector<ReceivedDatagram> received_;
   SendQueue output_;
   ArrivalClock arrival_clock_;

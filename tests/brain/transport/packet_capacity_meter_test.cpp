@@ -13,16 +13,24 @@ class PacketCapacityMeterTest : public testing::Test {
   void run_batches(Duration duration, std::size_t batch_size, Duration busy_time,
                    std::size_t batch_probe_count = 0) {
     for (const BrainTime end_time = now + duration; now < end_time; now += 10ms) {
-      request_count += batch_size;
-      probe_count += batch_probe_count;
-      meter.record_busy_interval(now, now + busy_time, request_count, probe_count);
+      counts.request_count += batch_size;
+      counts.probe_count += batch_probe_count;
+      counts.discarded_count += batch_discarded_count;
+      record_interval(busy_time);
+    }
+  }
+
+  void record_interval(Duration busy_time) {
+    if (meter.record_busy_interval(now, now + busy_time)) {
+      meter.finish_window(now + busy_time, counts, utilization);
     }
   }
 
   PacketCapacityMeter meter;
   BrainTime now{100s};
-  std::uint64_t request_count = 0;
-  std::uint64_t probe_count = 0;
+  PacketCounts counts;
+  std::size_t batch_discarded_count = 0;
+  double utilization = 0;
 };
 
 TEST_F(PacketCapacityMeterTest, SetsNoLimitAtAnOrdinaryRate) {
@@ -46,10 +54,25 @@ TEST_F(PacketCapacityMeterTest, CountsProbesAsUsedCapacity) {
   EXPECT_LT(meter.get_probe_rate_hz(), 150);
 }
 
+TEST_F(PacketCapacityMeterTest, FollowsABusierResourceThanTheCore) {
+  utilization = 0.5;
+  run_batches(5s, 400, 1ms);
+  EXPECT_NEAR(meter.get_capacity_hz(), 80'000 * PacketCapacityMeter::kMaxBusyFraction, 800);
+}
+
+TEST_F(PacketCapacityMeterTest, DoesNotChargeDiscardedPacketsToRequests) {
+  run_batches(5s, 400, 8ms);
+  const double capacity_hz = meter.get_capacity_hz();
+  batch_discarded_count = 1200;
+  run_batches(5s, 400, 9'700us);
+  EXPECT_NEAR(meter.get_capacity_hz(), capacity_hz, 0.02 * capacity_hz);
+}
+
 TEST_F(PacketCapacityMeterTest, PauseHardlyLowersTheCapacity) {
   run_batches(5s, 400, 8ms);
   const double capacity_hz = meter.get_capacity_hz();
-  meter.record_busy_interval(now, now + 2s, request_count + 8000, probe_count);
+  counts.request_count += 8000;
+  record_interval(2s);
   EXPECT_GT(meter.get_capacity_hz(), 0.95 * capacity_hz);
 }
 
