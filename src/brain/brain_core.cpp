@@ -65,6 +65,7 @@ class BrainCore::Implementation {
     } else if (now - received.arrival_time <= settings.max_packet_age) {
       RobotEntry& robot = robots.ensure_robot(received.get_key());
       robot.last_message_time = now;
+      const std::lock_guard lock(robot.plan_mutex);
       dispatch_message(now, received, robot);
     }
   }
@@ -157,9 +158,7 @@ void BrainCore::handle_inline_inbox(BrainTime now) {
   }
 }
 
-void BrainCore::prefetch_robot(RobotKey key) const {
-  implementation_->robots.prefetch_plans(std::array{key});
-}
+void BrainCore::prefetch_robot(RobotKey key) const { implementation_->robots.prefetch_robot(key); }
 
 void BrainCore::handle_worker_ready(BrainTime now, std::size_t worker_index,
                                     Duration warm_up_time) {

@@ -13,6 +13,8 @@
 
 namespace fleetbrain {
 
+class BatchPlans;
+
 // What a driver's packet handling allows, however fast the policy is.
 struct DriverLimits {
   double capacity_hz = std::numeric_limits<double>::infinity();  // Above 0.
@@ -84,6 +86,10 @@ class BrainEnvironment {
   virtual ~BrainEnvironment() = default;
   // Passes the message to the robot's PacketShard, now or soon.
   virtual void send_message(BrainTime now, const OutgoingMessage& message) = 0;
+  // Optional, before start_batch. If it returns true, call BatchPlans::fill_inputs before the
+  // policy. BatchPlans::stamp_chunks can follow the policy. Both may run concurrently with the
+  // core.
+  virtual bool take_plans(std::size_t /*worker_index*/, BatchPlans& /*plans*/) { return false; }
   // Runs the policy on an idle worker. Answer with BrainCore::handle_batch_completion.
   virtual void start_batch(std::size_t worker_index, std::vector<PolicyInput> inputs) = 0;
   // The next four are called only if DecodingLimits::decoder_count is above 0.

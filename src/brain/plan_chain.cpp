@@ -77,7 +77,6 @@ bool PlanChain::adopt_plan(Joints joints, RequestContext& request, MotionPlan& c
       plan_.shift_times(1us * static_cast<std::int32_t>(request.motion_lag_us - motion_lag_us_));
       plan_.splice_braking(joints, expiry_time_);
     }
-    plan_.erase_before(request.observation_time);
     request.coverage = expiry_time_ - request.observation_time;
   } else if (!committed_motion.get_times().empty()) {
     links_.assign(1, {request.plan_sequence, request.observation_time});
@@ -95,16 +94,20 @@ bool PlanChain::adopt_plan(Joints joints, RequestContext& request, MotionPlan& c
 
 void PlanChain::fill_input(Joints joints, const RequestContext& request, Duration splice_delay,
                            PolicyInput& input) {
-  splice_time_ = request.observation_time + splice_delay;
-  is_hold_ = false;
+  const RobotTime splice_time = request.observation_time + splice_delay;
+  if (request.sequence == sequence_) {
+    plan_.erase_before(request.observation_time);
+    splice_time_ = splice_time;
+    is_hold_ = false;
+  }
   input.delay = splice_delay;
   const std::int64_t segment_count =
       count_segments(splice_delay, std::min(step_, kMaxCommittedStep));
   plan_.sample_trajectory(joints, request.observation_time, splice_delay / segment_count,
                           segment_count + 1, input.committed_motion);
-  const Duration remaining_time = expiry_time_ - splice_time_;
+  const Duration remaining_time = expiry_time_ - splice_time;
   plan_.sample_trajectory(
-      joints, splice_time_, step_,
+      joints, splice_time, step_,
       remaining_time > 0ns ? std::min<std::int64_t>(remaining_time / step_ + 1, kMaxWaypointCount)
                            : 0,
       input.previous_plan);
@@ -113,6 +116,7 @@ void PlanChain::fill_input(Joints joints, const RequestContext& request, Duratio
 void PlanChain::plan_hold(const RequestContext& request, Trajectory& chunk) {
   splice_time_ = request.observation_time + request.min_delay;
   is_hold_ = true;
+  plan_.erase_before(request.observation_time);
   plan_.sample_trajectory({}, plan_.get_times().back(), step_, 1, chunk);
   std::ranges::fill(chunk.velocities, 0);
 }

@@ -43,7 +43,8 @@ class PlanChain {
   // Whether the plan that adopt_plan would take has no motion.
   [[nodiscard]] bool is_at_rest(Joints joints, const RequestContext& request,
                                 const MotionPlan& committed_motion) const;
-  // Sets input.delay to `splice_delay`, and fills in the motion before and after it.
+  // Sets input.delay to `splice_delay`, and fills in the motion before and after it. For a
+  // superseded request it changes nothing else.
   void fill_input(Joints joints, const RequestContext& request, Duration splice_delay,
                   PolicyInput& input);
   // In place of fill_input and the policy: the chunk that holds the plan's final position.

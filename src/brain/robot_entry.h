@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <limits>
+#include <mutex>
 #include <optional>
 #include <utility>
 
@@ -136,6 +137,8 @@ struct RobotEntry {
   InputCheck input_check = InputCheck::kUnchecked;
   Duration decoding_time{};  // Of its newest job; see DecodingStage.
   ClockMapping clock;
+  int batch_count = 0;    // The BatchPlans that refer to it.
+  std::mutex plan_mutex;  // Guards `plan`. The core holds it during each of the robot's messages.
   PlanChain plan;
   AttachmentChain attachments;
   RobotService service;

@@ -22,7 +22,7 @@ void RobotTable::erase_idle_robots(BrainTime now) {
   constexpr Duration kEntryLifetime = 60s;
   erase_if(robots_, [&](const auto& entry) {
     RobotEntry& robot = *entry.second;
-    if (now - robot.last_message_time <= kEntryLifetime ||
+    if (now - robot.last_message_time <= kEntryLifetime || robot.batch_count > 0 ||
         robot.service.state != ServiceState::kAbsent) {
       return false;
     }
@@ -45,12 +45,6 @@ void RobotTable::reclaim_picture_memory() {
 void RobotTable::prefetch_robot(RobotKey key) const {
   if (const auto entry = robots_.find(key); entry != robots_.end()) {
     prefetch_object(*entry->second);
-  }
-}
-
-void RobotTable::prefetch_plan(RobotKey key) const {
-  if (const auto entry = robots_.find(key); entry != robots_.end()) {
-    entry->second->plan.prefetch_buffers();
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include "brain/batch_plans.h"
 #include "server/policy_factory.h"
 #include "server/required_thread.h"
 #include "support/common/check.h"
@@ -23,6 +24,12 @@ void log_refusal(RobotKey robot_key, const std::string& message) {
             {{"site_id", get_site_id(robot_key).value},
              {"robot_id", get_robot_id(robot_key).value},
              {"error", message}});
+}
+
+void fill_inputs(BatchPlans* plans, std::span<PolicyInput> inputs) {
+  if (plans != nullptr) {
+    plans->fill_inputs(inputs);
+  }
 }
 
 // Reuses the memory of `chunks`, which can have more elements than `inputs` afterwards.
@@ -289,9 +296,14 @@ Result<> ChunkService::compute_batches(std::size_t worker_index, Duration warm_u
       inputs = *std::move(batch);
       continue;
     }
+    BatchPlans* const plans = worker.plans;
+    fill_inputs(plans, *inputs);
     const std::span<const InputFault> faults = compute_chunks(*worker.policy, *inputs, chunks);
     const BrainTime finish_time = read_brain_clock();
     shards_.read_deferred_packets(inbox);
+    if (plans != nullptr && chunks) {
+      plans->stamp_chunks(read_brain_clock(), *chunks);
+    }
     lock = mutex_.lock_with_priority();
     const BrainTime start_time = read_brain_clock();
     core_.recycle_inputs(*std::move(inputs));
@@ -307,6 +319,7 @@ Result<> ChunkService::compute_batches(std::size_t worker_index, Duration warm_u
     unlock_core(lock, [&] {
       // The accelerator does not wait while the replies are sent.
       if (inputs && !inputs->empty() && inputs->front().decoded_tensors) {
+        fill_inputs(worker.plans, *inputs);
         worker.policy->submit_batch(*inputs);
       }
     });

@@ -57,6 +57,8 @@ class ChunkService final : private BrainEnvironment {
     std::mutex mutex;  // Guards `batch`, and follows the core's.
     std::condition_variable wakeup;
     std::optional<std::vector<PolicyInput>> batch;
+    // Of its batches. It has no requests during a calibration.
+    std::atomic<BatchPlans*> plans = nullptr;
     bool is_busy = false;  // Requires the core's mutex.
     std::thread thread;
 
@@ -69,6 +71,10 @@ class ChunkService final : private BrainEnvironment {
 
   void send_message(BrainTime /*now*/, const OutgoingMessage& message) override {
     shards_.queue_message(message);
+  }
+  bool take_plans(std::size_t worker_index, BatchPlans& plans) override {
+    workers_.at(worker_index).plans = &plans;
+    return true;
   }
   void start_batch(std::size_t worker_index, std::vector<PolicyInput> inputs) override;
   [[nodiscard]] Result<std::size_t> count_decoded_bytes(

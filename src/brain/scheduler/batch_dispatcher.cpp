@@ -2,8 +2,6 @@
 
 #include <bit>
 
-#include "protocol/attachments.h"
-#include "protocol/conversion.h"
 #include "protocol/quarantine.h"
 
 namespace fleetbrain {
@@ -16,14 +14,6 @@ constexpr Duration kMaxCalibrationInterval = 1s;
 // A splice time allows for two standard deviations of the batch time, if the coverage permits. An
 // overrun only trims the chunk, so up to this much of the second one is left out.
 constexpr Duration kAcceptedTrimmedTime = 20ms;
-
-Result<> validate_chunk(std::span<const PolicyChunk> chunks, std::size_t index) {
-  if (index >= chunks.size() || chunks[index].positions.empty() ||
-      !has_finite_values(chunks[index].positions) || !has_finite_values(chunks[index].velocities)) {
-    return Error{"the policy's chunk is empty or not finite"};
-  }
-  return validate_attachments(chunks[index].outputs, chunks[index].state);
-}
 
 }  // namespace
 
@@ -55,10 +45,15 @@ void BatchDispatcher::handle_batch_completion(BrainTime now, std::size_t worker_
                                               Duration delivery_delay,
                                               std::span<const InputFault> faults) {
   state_.detect_overdue_batches(now - delivery_delay);
+  BatchPlans& plans = batch_plans_.at(worker_index);
+  if (chunks) {
+    plans.stamp_chunks(now, *chunks);
+  }
   has_valid_chunk_.assign(state_.workers.get_batch_size(worker_index), false);
   for (std::size_t index = 0; chunks && index < has_valid_chunk_.size(); ++index) {
-    has_valid_chunk_[index] = static_cast<bool>(validate_chunk(*chunks, index));
+    has_valid_chunk_[index] = plans.is_valid_chunk(*chunks, index);
   }
+  plans.finish_batch(stamps_);
   BatchOutcome outcome = BatchOutcome::kComputed;
   if (!chunks) {
     outcome = BatchOutcome::kFailed;
@@ -68,8 +63,6 @@ void BatchDispatcher::handle_batch_completion(BrainTime now, std::size_t worker_
     outcome = BatchOutcome::kUnrepresentative;
   }
   FinishedBatch batch = state_.workers.finish_batch(now - delivery_delay, worker_index, outcome);
-  state_.robots.prefetch_plans(
-      std::views::transform(batch.request_contexts, &RequestContext::robot_key));
   state_.timings.record_batch_end(now, worker_index, batch.request_contexts);
   defers_suspects_ |=
       batch.is_trial() && (std::ranges::any_of(faults, &InputFault::has_raised) ||
@@ -80,10 +73,9 @@ void BatchDispatcher::handle_batch_completion(BrainTime now, std::size_t worker_
   }
   last_batch_time_ = now;
   std::vector<RequestContext> stale_requests;
-  stamps_.assign(batch.request_contexts.size(), std::nullopt);
   for (std::size_t index = 0; index < stamps_.size(); ++index) {
     if (has_valid_chunk_[index]) {
-      stamps_[index] = replies_.stamp_chunk(now, batch.request_contexts[index], (*chunks)[index]);
+      replies_.record_stamp(now, batch.request_contexts[index], (*chunks)[index], stamps_[index]);
     }
     // A request that has waited for this one is replaced if a fresh one would start about as soon.
     // A trial always needs a fresh one, because the robot may have moved meanwhile.
@@ -294,8 +286,11 @@ void BatchDispatcher::start_batch(BrainTime now, std::size_t worker_index, bool 
            : state_.admission.get_control().horizon / 2);
   std::vector<RequestContext> contexts;
   std::vector<PolicyInput> inputs;
-  state_.robots.prefetch_plans(batch_robots_);
-  state_.queue.prefetch_requests(batch_robots_);
+  BatchPlans& plans = batch_plans_.at(worker_index);
+  plans.start_batch(state_.shared_joints);
+  for (const RobotKey key : batch_robots_) {
+    state_.robots.prefetch_robot(key);
+  }
   contexts.reserve(size);
   inputs.reserve(size);
   for (const RobotKey key : batch_robots_) {
@@ -307,20 +302,30 @@ void BatchDispatcher::start_batch(BrainTime now, std::size_t worker_index, bool 
     if (robot == nullptr || (is_trial && replies_.refuse_if_quarantined(now, context))) {
       continue;
     }
-    if (!robot->plan.adopt_plan(state_.policy.joints, context, committed_motion) ||
+    if (const std::lock_guard lock(robot->plan_mutex);
+        !robot->plan.adopt_plan(state_.policy.joints, context, committed_motion) ||
         !robot->attachments.resolve_state(context, robot->plan.get_parent_sequence(), input)) {
       replies_.send_go_local(now, context, proto::GoLocal::REASON_DEADLINE, {}, {},
                              /*needs_policy_state=*/context.state_source == StateSource::kOwner);
       continue;
     }
-    robot->plan.fill_input(state_.policy.joints, context,
-                           context.choose_delay(likely_time, safe_time), input);
+    plans.add_request(*robot, context, context.choose_delay(likely_time, safe_time));
     state_.planner.record_dispatch(now, context, size, robot->service);
     contexts.push_back(context);
     inputs.push_back(std::move(input));
   }
   if (inputs.empty()) {
     return;
+  }
+  // A calibration can copy the first input, or the first with a task.
+  plans.fill_input(0, inputs.front());
+  if (const auto input = std::ranges::find_if(
+          inputs, [](const PolicyInput& entry) { return entry.task.has_value(); });
+      input != inputs.end()) {
+    plans.fill_input(input - inputs.begin(), *input);
+  }
+  if (!environment_.take_plans(worker_index, plans)) {
+    plans.fill_inputs(inputs);
   }
   calibration_.handle_batch_start(now, worker_index, inputs);
   task_calibration_.handle_batch_start(now, worker_index, inputs);

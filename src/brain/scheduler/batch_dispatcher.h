@@ -1,5 +1,6 @@
 #pragma once
 
+#include "brain/batch_plans.h"
 #include "brain/scheduler/calibration_input.h"
 #include "brain/scheduler/reply_sender.h"
 
@@ -51,6 +52,7 @@ class BatchDispatcher {
   bool defers_suspects_ = false;
   bool should_use_example_ = false;
   std::vector<RobotKey> batch_robots_;
+  std::vector<BatchPlans> batch_plans_{state_.workers.get_worker_count()};  // By worker.
   // For each input of the newest finished batch.
   std::vector<bool> has_valid_chunk_;
   std::vector<std::optional<ChunkStamp>> stamps_;

@@ -30,6 +30,7 @@ ChunkScheduler::ChunkScheduler(BrainTime now, const ClusterConfig& config, Brain
 
 void ChunkScheduler::update_config(const ClusterConfig& config) {
   state_.policy = config.policy;
+  state_.shared_joints = std::make_shared<std::vector<JointSpecification>>(config.policy.joints);
   state_.admission.update_config(config.control);
   state_.isolation.update_config(config.control);
   state_.workers.update_config(config);

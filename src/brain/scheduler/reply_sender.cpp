@@ -170,15 +170,9 @@ void ReplySender::fill_schedule(BrainTime now, const RequestContext& request_con
   }
 }
 
-std::optional<ChunkStamp> ReplySender::stamp_chunk(BrainTime now,
-                                                   const RequestContext& request_context,
-                                                   const PolicyChunk& chunk) {
+void ReplySender::record_stamp(BrainTime now, const RequestContext& request_context,
+                               const PolicyChunk& chunk, const std::optional<ChunkStamp>& stamp) {
   RobotEntry* robot = state_.robots.find_robot(request_context.robot_key);
-  if (robot == nullptr) {
-    return std::nullopt;
-  }
-  std::optional<ChunkStamp> stamp =
-      robot->plan.stamp_chunk(now, state_.policy.joints, request_context, chunk);
   RobotService& service = robot->service;
   service.timing.finish_time = now;
   service.timing.coverage_deadline = request_context.get_coverage_deadline();
@@ -193,7 +187,6 @@ std::optional<ChunkStamp> ReplySender::stamp_chunk(BrainTime now,
             : Duration::max();
     service.timing.coverage_deadline += stamp->expiry_delay - request_context.coverage;
   }
-  return stamp;
 }
 
 void ReplySender::send_chunk(BrainTime now, const RequestContext& request_context,

@@ -12,9 +12,9 @@ class ReplySender {
   explicit ReplySender(SchedulerState& state) : state_(state) {}
   void update_config(const ClusterConfig& config);
 
-  // See PlanChain::stamp_chunk. The robot's next computation may start after it.
-  std::optional<ChunkStamp> stamp_chunk(BrainTime now, const RequestContext& request_context,
-                                        const PolicyChunk& chunk);
+  // Call it after PlanChain::stamp_chunk. The robot's next computation may start after it.
+  void record_stamp(BrainTime now, const RequestContext& request_context, const PolicyChunk& chunk,
+                    const std::optional<ChunkStamp>& stamp);
   // Sends REASON_DEADLINE without a `stamp`.
   void send_chunk(BrainTime now, const RequestContext& request_context,
                   const Trajectory& trajectory, const std::optional<ChunkStamp>& stamp);

@@ -266,8 +266,10 @@ void RequestIntake::hold_position(BrainTime now, QueuedRequest& request, RobotEn
     return;
   }
   robot.plan.plan_hold(request.context, held_chunk_);
-  replies_.send_chunk(now, request.context, held_chunk_,
-                      replies_.stamp_chunk(now, request.context, held_chunk_));
+  const std::optional<ChunkStamp> stamp =
+      robot.plan.stamp_chunk(now, state_.policy.joints, request.context, held_chunk_);
+  replies_.record_stamp(now, request.context, held_chunk_, stamp);
+  replies_.send_chunk(now, request.context, held_chunk_, stamp);
 }
 
 }  // namespace fleetbrain

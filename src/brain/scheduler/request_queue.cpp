@@ -1,7 +1,5 @@
 #include "brain/scheduler/request_queue.h"
 
-#include "support/common/prefetch.h"
-
 namespace fleetbrain {
 
 QueuedRequest& RequestQueue::prepare_request() {
@@ -31,19 +29,6 @@ QueuedRequest& RequestQueue::take_request(RobotKey robot_key) {
   positions_.erase(position);
   decoded_bytes_ -= spare_nodes_.back().mapped().decoded_bytes;
   return spare_nodes_.back().mapped();
-}
-
-void RequestQueue::prefetch_requests(std::span<const RobotKey> robot_keys) const {
-  for (const RobotKey key : robot_keys) {
-    prefetch_object(positions_.at(key)->second);
-  }
-  for (const RobotKey key : robot_keys) {
-    const PolicyInput& input = positions_.at(key)->second.input;
-    for (const Trajectory* trajectory : {&input.committed_motion, &input.previous_plan}) {
-      prefetch_elements(trajectory->positions);
-      prefetch_elements(trajectory->velocities);
-    }
-  }
 }
 
 }  // namespace fleetbrain

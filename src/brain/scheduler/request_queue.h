@@ -2,7 +2,6 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
-#include <span>
 #include <vector>
 
 #include "brain/request_context.h"
@@ -31,8 +30,6 @@ class RequestQueue {
   void insert_request(BrainTime order_time);
   // The result is valid until the next prepare_request.
   QueuedRequest& take_request(RobotKey robot_key);
-  // Starts to load what dispatching these robots' requests touches into the CPU's cache.
-  void prefetch_requests(std::span<const RobotKey> robot_keys) const;
 
   [[nodiscard]] const Entries& get_entries() const { return entries_; }
   // nullptr if the robot has none.

@@ -18,6 +18,7 @@ struct SchedulerState {
   RobotTable& robots;
   FaultIsolation& isolation;
   PolicyConfig policy;
+  std::shared_ptr<const std::vector<JointSpecification>> shared_joints;  // For BatchPlans.
   Admission admission;
   WorkerPool workers;
   OutputMonitor outputs{workers};
