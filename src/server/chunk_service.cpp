@@ -150,7 +150,7 @@ void ChunkService::start_batch(std::size_t worker_index, std::vector<PolicyInput
     const std::lock_guard lock(worker.mutex);
     worker.batch = std::move(inputs);
   }
-  worker.wakeup.notify_one();
+  started_workers_.push_back(&worker);
 }
 
 void ChunkService::submit_ledger_request(std::uint64_t request_id, proto::LedgerRequest request) {
@@ -195,10 +195,14 @@ void ChunkService::handle_decoding_completion(std::size_t decoder_index,
 
 void ChunkService::unlock_core(std::unique_lock<PriorityMutex>& lock,
                                const std::function<void()>& action) {
+  const auto started_workers = std::exchange(started_workers_, {});
   auto jobs = std::exchange(decoding_jobs_, {});
   const auto quarantines = std::exchange(quarantines_, {});
   const auto image_refusals = std::exchange(image_refusals_, {});
   lock.unlock();
+  for (Worker* worker : started_workers) {
+    worker->wakeup.notify_one();
+  }
   if (action) {
     action();
   }

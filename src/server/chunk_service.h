@@ -104,8 +104,9 @@ class ChunkService final : private BrainEnvironment {
   void handle_decoding_completion(std::size_t decoder_index, Result<SharedTensors> tensors,
                                   Duration wakeup_delay);
   void set_dscp(int dscp);
-  // Releases `lock` and calls `action`. Then does what the core has left for after that: it wakes
-  // the decoders that have new jobs, sends the messages, and writes the log.
+  // Releases `lock`, wakes the workers that have new batches, and calls `action`. Then does what
+  // the core has left for after that: it wakes the decoders that have new jobs, sends the messages,
+  // and writes the log.
   void unlock_core(std::unique_lock<PriorityMutex>& lock, const std::function<void()>& action = {});
 
   // These require `mutex_`.
@@ -135,6 +136,7 @@ class ChunkService final : private BrainEnvironment {
   BrainTime next_submission_time_;
   std::vector<QuarantineEvent> quarantines_;                        // Until unlock_core.
   std::vector<std::pair<RobotKey, std::string>> image_refusals_;    // The same.
+  std::vector<Worker*> started_workers_;                            // The same.
   std::vector<std::pair<std::size_t, DecodingJob>> decoding_jobs_;  // The same.
   BrainCore core_;
 

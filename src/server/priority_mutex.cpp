@@ -19,7 +19,7 @@ void PriorityMutex::acquire_mutex() {
 void PriorityMutex::lock() {
   acquire_mutex();
   std::unique_lock lock(mutex_, std::adopt_lock);
-  while (priority_count_ > 0) {
+  while (has_priority_waiter()) {
     has_yielded_ = true;
     turn_.wait(lock);
   }
@@ -36,7 +36,7 @@ std::unique_lock<PriorityMutex> PriorityMutex::lock_with_priority() {
 }
 
 void PriorityMutex::unlock() {
-  const bool should_notify = priority_count_ == 0 && std::exchange(has_yielded_, false);
+  const bool should_notify = !has_priority_waiter() && std::exchange(has_yielded_, false);
   is_locked_.store(false, std::memory_order_relaxed);
   mutex_.unlock();
   if (should_notify) {

@@ -17,6 +17,7 @@ class PriorityMutex {
   void lock();
   [[nodiscard]] std::unique_lock<PriorityMutex> lock_with_priority();
   void unlock();
+  [[nodiscard]] bool has_priority_waiter() const { return priority_count_ > 0; }
 
  private:
   void acquire_mutex();
