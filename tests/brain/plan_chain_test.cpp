@@ -76,6 +76,18 @@ auto match_positions(const std::vector<float>& expected) {
   return testing::Pointwise(testing::FloatNear(1e-6F), expected);
 }
 
+// A worker's thread can fill its inputs after the core has dispatched a newer request.
+TEST_F(PlanChainTest, FillingASupersededInputKeepsTheNewerSpliceTime) {
+  MotionPlan motion = make_motion(1);
+  ASSERT_TRUE(chain.adopt_plan(joints, request, motion));
+  const RequestContext old_request = request;
+  advance_request(0ms);
+  ASSERT_TRUE(dispatch_request(make_motion(1)));
+  chain.fill_input(joints, old_request, 40ms, input);
+  EXPECT_FALSE(chain.stamp_chunk(kBrainStart + 50ms, joints, old_request, make_chunk(0.04F, 1)));
+  EXPECT_THAT(stamp_chunk(50ms, make_chunk(0.1F, -1)), match_stamp(100ms, 0ms));
+}
+
 TEST_F(PlanChainTest, GivesThePolicyTheMotionBeforeAndAfterTheSplice) {
   ASSERT_TRUE(dispatch_request(make_motion(1)));
   EXPECT_EQ(input.delay, 100ms);
