@@ -15,6 +15,7 @@ from fleetbrain.policy import Chunk, Observation, serve_policy
 
 # Of each joint from its goal, in metres or radians.
 PERMIT_DISTANCE = 0.25
+EXAMPLE_TENSORS = {"scene": np.array([1, 0, 0.6, 0.5, 0, 0.6, 0, 0.5], np.float32)}
 
 
 def predict_velocities(model: ArmModel, errors: Array, velocities: Array, speeds: Array) -> Array:
@@ -25,7 +26,13 @@ def predict_velocities(model: ArmModel, errors: Array, velocities: Array, speeds
 
 
 def compute_chunks(model: ArmModel, batch: list[Observation]) -> list[Chunk]:
-    """Rolls the model out from the end of each robot's committed motion."""
+    scenes = np.array([entry.tensors["scene"] for entry in batch])
+    targets = np.where(scenes[:, 6:7] != 0, scenes[:, 3:6], scenes[:, 0:3])
+    return plan_chunks(model, batch, model.pose.compute_outputs(make_pose_features(targets)))
+
+
+def plan_chunks(model: ArmModel, batch: list[Observation], poses: Array) -> list[Chunk]:
+    """Rolls the model out from the end of each robot's committed motion, toward its pose."""
     scenes = np.array([entry.tensors["scene"] for entry in batch])
     is_holding, speeds = scenes[:, 6], scenes[:, 7]
     has_permit = np.array([entry.task is not None and entry.task.has_permit for entry in batch])
@@ -33,9 +40,7 @@ def compute_chunks(model: ArmModel, batch: list[Observation]) -> list[Chunk]:
     positions: list[Array] = [np.array([entry.committed_positions[-1] for entry in batch])]
     velocities: list[Array] = [np.array([entry.committed_velocities[-1] for entry in batch])]
 
-    targets = np.where(is_holding[:, None] != 0, scenes[:, 3:6], scenes[:, 0:3])
-    goals = np.where(is_idle[:, None], positions[0][:, :-1],
-                     model.pose.compute_outputs(make_pose_features(targets)))
+    goals = np.where(is_idle[:, None], positions[0][:, :-1], poses)
     for _ in range(math.ceil(max(entry.horizon_s - entry.delay_s for entry in batch) / STEP_S)):
         errors = goals - positions[-1][:, :-1]
         closing = model.gripper.compute_outputs(
@@ -52,5 +57,4 @@ def compute_chunks(model: ArmModel, batch: list[Observation]) -> list[Chunk]:
 
 
 if __name__ == "__main__":
-    serve_policy(partial(compute_chunks, ArmModel.load_weights(Path(sys.argv[1]))),
-                 example_tensors={"scene": np.array([1, 0, 0.6, 0.5, 0, 0.6, 0, 0.5], np.float32)})
+    serve_policy(partial(compute_chunks, ArmModel.load_weights(Path(sys.argv[1]))), EXAMPLE_TENSORS)

@@ -28,6 +28,14 @@ struct PolicyTask {
 // The tensors of one observation, with its images as arrays.
 using SharedTensors = std::shared_ptr<const std::vector<Tensor>>;
 
+// The cache that a worker keeps for a robot; see CacheConfig.
+struct CacheUse {
+  std::uint64_t id = 0;  // Another id than that of the slot's last use means an empty cache.
+  std::size_t slot_index = 0;
+  Duration age{};  // Since the observation of its last refresh.
+  bool needs_refresh = false;
+};
+
 // One robot's request for a chunk.
 struct PolicyInput {
   SiteId site_id;
@@ -55,7 +63,12 @@ struct PolicyInput {
   std::string state;
   // The input is a copy of an earlier one that measures or tests the policy. No robot gets a chunk.
   bool is_calibration = false;
+  // A calibration must not use this cache. It gets an empty one.
+  std::optional<CacheUse> cache;
 
+  [[nodiscard]] bool needs_refresh() const {
+    return cache && (cache->needs_refresh || is_calibration);
+  }
   [[nodiscard]] const std::vector<Tensor>& get_tensors() const {
     return decoded_tensors ? *decoded_tensors : tensors;
   }
@@ -65,6 +78,7 @@ struct PolicyInput {
 struct PolicyChunk : Trajectory {
   std::vector<OutputSeries> outputs{};  // At most kMaxOutputCount, with distinct names.
   std::string state{};                  // Opaque; at most kMaxPolicyStateBytes.
+  Duration refresh_time{};              // That the slow stage took for the whole batch.
 
   // Keeps the memory.
   void clear() {
@@ -74,6 +88,7 @@ struct PolicyChunk : Trajectory {
     velocities.clear();
     outputs.clear();
     state.clear();
+    refresh_time = {};
   }
 };
 

@@ -61,7 +61,8 @@ struct BrainStatus {
   // See ChunkRateMeter.
   double measured_rate_hz = 0;
   double measured_idle_rate_hz = 0;
-  double max_rate_hz = 0;                // See LoadReport.
+  double max_rate_hz = 0;  // See LoadReport.
+  bool keeps_caches = false;
   Duration required_horizon{};           // 0 unless the policy is too slow for the horizon.
   std::string policy_fault_description;  // Of that, or of a corrupt worker; otherwise empty.
   Duration hold_time_p99{};

@@ -51,7 +51,8 @@ struct RequestContext {
   Duration decoding_time{};             // From the last packet to arrival_time.
   std::uint32_t extra_reply_count = 0;  // Copies of the chunk, for a lossy link.
   StateSource state_source = StateSource::kUnstated;
-  std::uint64_t attempt = 0;  // Of the task.
+  std::uint64_t attempt = 0;                    // Of the task.
+  std::optional<std::uint32_t> worker_index{};  // Of the robot's cache; see CacheTable.
 
   // For TimingMeter.
   std::uint32_t model_version_hash = 0;

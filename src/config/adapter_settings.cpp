@@ -253,6 +253,9 @@ AdapterSettings read_adapter_settings(const TomlTable& root, const TomlTable& po
     // The protocol has no batches, so a larger one would only hold back its first results.
     cluster.policy.max_batch = 1;
     cluster.policy.idle_mode = IdleMode::kHold;
+    if (cluster.policy.cache) {
+      policy.report_error("cache", "an openpi server has no cache for each robot");
+    }
   }
   cluster.policy.idle_mode = policy.get_keyword("idle", cluster.policy.idle_mode, kIdleModeNames);
   return settings;

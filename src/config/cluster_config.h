@@ -83,7 +83,15 @@ struct SimulatedPolicyConfig {
   Duration stall = 50ms;
   // Unless empty, it replaces batch_base and per_robot: a batch is padded to the next listed size.
   std::map<std::uint32_t, Duration> batch_times;
+  // Of the slow stage, if CacheConfig has one.
+  Duration refresh_base{};
+  Duration refresh_per_robot{};
 
+  // `refresh_count` can be a mean. Below 1, it is the probability of one refresh.
+  [[nodiscard]] Duration get_mean_refresh_time(double refresh_count) const {
+    return scale_duration(refresh_base, std::min(refresh_count, 1.0)) +
+           scale_duration(refresh_per_robot, refresh_count);
+  }
   // A batch above the largest listed size takes that size's time for each part.
   [[nodiscard]] Duration get_mean_batch_time(std::uint32_t size) const {
     if (batch_times.empty()) {
@@ -100,6 +108,25 @@ enum class IdleMode : std::uint8_t { kRun, kHold };
 // In the order of the enumerators.
 inline const std::vector<std::string_view> kIdleModeNames = {"run", "hold"};
 
+// A cache for each robot on one worker; see docs/worker_caches.md.
+struct CacheConfig {
+  double robot_mib = 0;
+  double worker_mib = 0;
+  double refresh_rate_hz = 0;  // Of the slow stage; 0 for none.
+  std::optional<Duration> max_age;
+
+  [[nodiscard]] std::size_t get_slot_count() const {
+    return static_cast<std::size_t>(worker_mib / robot_mib);
+  }
+  [[nodiscard]] Duration get_max_age() const {
+    return max_age.value_or(from_seconds(2 / refresh_rate_hz));
+  }
+  bool operator==(const CacheConfig&) const = default;
+};
+
+// A cache that no request has used for this long is void. A served robot asks once per horizon.
+inline Duration get_cache_idle_timeout(const ControlConfig& control) { return 2 * control.horizon; }
+
 struct PolicyConfig {
   std::uint32_t max_batch = 8;
   // The joints that the policy drives. A robot with other joints gets no chunk.
@@ -107,6 +134,7 @@ struct PolicyConfig {
   SimulatedPolicyConfig simulated;
   IdleMode idle_mode = IdleMode::kRun;
   std::string model_version;  // Empty if the model has no name.
+  std::optional<CacheConfig> cache{};
 };
 
 // What the brains and robots of one pool have in common.

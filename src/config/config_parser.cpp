@@ -6,6 +6,7 @@
 
 #include "config/batch_time_table.h"
 #include "config/brain_addresses.h"
+#include "config/cache_settings.h"
 #include "config/config_file.h"
 #include "config/config_keywords.h"
 #include "config/file_digests.h"
@@ -81,6 +82,8 @@ void read_simulated_policy(const TomlTable& table, SimulatedPolicyConfig& policy
   policy.jitter_sigma = table.get_number("jitter_sigma", policy.jitter_sigma, 0, 10);
   policy.stall_probability = table.get_number("stall_probability", policy.stall_probability, 0, 1);
   policy.stall = table.get_duration("stall_ms", policy.stall, 0, 1e7);
+  policy.refresh_base = table.get_duration("refresh_base_ms", {}, 0, 1e7);
+  policy.refresh_per_robot = table.get_duration("refresh_per_robot_ms", {}, 0, 1e7);
 }
 
 JointSpecification read_joint(const TomlTable& table) {
@@ -105,6 +108,7 @@ void read_policy(const TomlTable& table, PolicyConfig& policy) {
     table.report_error("version", fmt::format("expected {}, found {}", kModelVersionSyntax,
                                               quote_toml_string(policy.model_version)));
   }
+  policy.cache = read_cache_config(table, policy.max_batch);
   read_simulated_policy(table.get_table("simulated"), policy.simulated);
   policy.simulated.batch_times = read_batch_times(table.get_table("simulated"), policy.max_batch);
   std::set<std::string> names;

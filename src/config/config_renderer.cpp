@@ -2,6 +2,7 @@
 
 #include "config/batch_time_table.h"
 #include "config/brain_addresses.h"
+#include "config/cache_settings.h"
 #include "config/config_file.h"
 #include "config/config_keywords.h"
 #include "support/toml/toml_reader.h"
@@ -90,6 +91,14 @@ max_acceleration = {}
                      joint.max_position, joint.max_velocity, joint.max_acceleration);
 }
 
+std::string render_refresh_times(const SimulatedPolicyConfig& simulated) {
+  return simulated.get_mean_refresh_time(1) == 0ns
+             ? ""
+             : fmt::format("refresh_base_ms = {}\nrefresh_per_robot_ms = {}\n",
+                           to_milliseconds(simulated.refresh_base),
+                           to_milliseconds(simulated.refresh_per_robot));
+}
+
 // `prefix` is empty for the default pool, and "pools.NAME." for another.
 std::string render_policy(std::string_view prefix, const PolicyConfig& policy) {
   const SimulatedPolicyConfig& simulated = policy.simulated;
@@ -98,7 +107,7 @@ std::string render_policy(std::string_view prefix, const PolicyConfig& policy) {
 [{}policy]
 kind = "simulated"  # Or python or openpi; see docs/policies.md.
 max_batch = {}  # Robots in one call of the policy.
-{}{}idle = "hold"  # Skips the policy for an arm at rest without a task. Default: run; hold for openpi.
+{}{}{}idle = "hold"  # Skips the policy for an arm at rest without a task. Default: run; hold for openpi.
 
 # Batch time = (batch_base_ms + per_robot_ms * size) * lognormal jitter, plus occasional stalls.
 [{}policy.simulated]
@@ -112,10 +121,10 @@ stall_ms = {}
 )",
       prefix, policy.max_batch,
       policy.model_version.empty() ? "" : fmt::format("version = \"{}\"\n", policy.model_version),
-      policy.idle_mode == IdleMode::kHold ? "" : "# ", prefix,
+      render_cache_config(policy.cache), policy.idle_mode == IdleMode::kHold ? "" : "# ", prefix,
       to_milliseconds(simulated.batch_base), to_milliseconds(simulated.per_robot),
       simulated.jitter_sigma, simulated.stall_probability, to_milliseconds(simulated.stall),
-      render_batch_times(simulated.batch_times));
+      render_refresh_times(simulated) + render_batch_times(simulated.batch_times));
   for (const JointSpecification& joint : policy.joints) {
     text += render_joint(prefix, joint);
   }

@@ -62,7 +62,8 @@ bool can_update_policy(const ConfigFile& old_config, const ConfigFile& new_confi
       new_config.cluster.policy.max_batch > old_config.cluster.policy.max_batch) {
     return false;
   }
-  return old_config.cluster.policy.model_version == new_config.cluster.policy.model_version &&
+  return old_config.cluster.policy.cache == new_config.cluster.policy.cache &&
+         old_config.cluster.policy.model_version == new_config.cluster.policy.model_version &&
          select_own_settings(old_config.adapter, brain_id) ==
              select_own_settings(new_config.adapter, brain_id) &&
          (old_config.adapter.kind == PolicyKind::kSimulated ||

@@ -41,6 +41,7 @@ BrainHarness::BrainHarness(std::uint32_t worker_count)
 void BrainHarness::update_config(const ControlConfig& control, std::uint32_t max_batch,
                                  IdleMode idle_mode) {
   config_->policy.idle_mode = idle_mode;
+  config_->policy.cache = cache_config;
   config_->control = control;
   config_->policy.max_batch = max_batch;
   core->update_config(now, config_);

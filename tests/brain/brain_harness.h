@@ -81,6 +81,7 @@ class BrainHarness : public BrainEnvironment, public DatagramSink {
   // Unless 0, a chunk ends in motion after this time, and expires then.
   Duration short_chunk_duration{};
   std::function<void(const PolicyInput&, PolicyChunk&)> modify_chunk;
+  std::optional<CacheConfig> cache_config;  // Applies from the next update_config.
   Duration slow_input_delay = 800ms;
   Duration raise_time = 100us;     // Of a batch of one input that raises.
   bool skips_idle_inputs = false;  // Only a task other than "good" has its robot's effect.

@@ -44,15 +44,6 @@ class ChunkEncoder:
         self.joint_indices = {joint.name: index for index, joint in enumerate(joints)}
         self.accepts_attachments = accepts_attachments
 
-    def encode_chunk(self, chunk: Chunk | None) -> EncodedChunk:
-        """Encodes a refusal in place of a chunk that a robot would reject."""
-        if chunk is None:
-            return EncodedChunk(None, b"", "the policy returned None")
-        try:
-            return self.convert_chunk(chunk)
-        except Exception as error:
-            return encode_error(error, has_raised=False)
-
     def convert_chunk(self, chunk: Chunk) -> EncodedChunk:
         if not isinstance(chunk, Chunk):
             raise TypeError(f"the policy returned {type(chunk).__name__}, expected Chunk or None")

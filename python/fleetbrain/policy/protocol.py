@@ -71,10 +71,11 @@ class Connection:
         text = json.dumps(header).encode()
         self.stream.sendall(PREFIX.pack(VERSION, len(data), len(text)) + data + text)
 
-    def send_chunks(self, chunks: Sequence[EncodedChunk]) -> None:
+    def send_chunks(self, chunks: Sequence[EncodedChunk], refresh_duration_s: float = 0) -> None:
         faults = [(index, chunk.has_raised, chunk.error)
                   for index, chunk in enumerate(chunks) if chunk.description is None]
         self.send_reply({"chunks": [chunk.description for chunk in chunks], "faults": faults,
+                         "refresh_duration_s": refresh_duration_s,
                          "retained_buffer_mask": sum(1 << index for index in self.owners)},
                         b"".join(chunk.data for chunk in chunks))
 
@@ -125,7 +126,7 @@ def decode_plan(fields: list[Any], data: Buffer, joint_count: int) -> Plan:
 
 def decode_context(fields: list[Any], data: Buffer, observation: Observation) -> None:
     (observation.sequence, time_ns, observation.scene_version, attempt, pick_state, is_calibration,
-     state_offset, state_size) = fields
+     state_offset, state_size, observation.cache_use) = fields
     observation.observation_time_s = time_ns / 1e9
     if state_size:
         observation.state = data[state_offset:state_offset + state_size].tobytes()

@@ -15,6 +15,7 @@ from numpy.typing import ArrayLike, NDArray
 Output: TypeAlias = ArrayLike | Mapping[float, float]
 # "delta" is the distance from the observed position.
 ActionKind: TypeAlias = Literal["position", "delta", "velocity"]
+Cache: TypeAlias = dict[str, Any]
 
 
 @dataclass(frozen=True)
@@ -91,6 +92,9 @@ class Observation:
     `sequence` increases with each request of the robot, and `scene_version` changes whenever the
     robot voids its chunks. `observation_time_s` is on the robot's clock. `state` is that of the
     chunk that the new one continues, or empty if that was for another attempt.
+
+    With [policy.cache], `cache` is the dict that the robot's previous observation had, unless
+    `is_cache_new`. `cache_age_s` is the time since the observation that refreshed or created it.
     """
 
     site_id: int
@@ -111,6 +115,11 @@ class Observation:
     scene_version: int = 0
     state: bytes = b""
     purpose: Purpose = Purpose.CONTROL
+    cache: Cache = field(default_factory=dict)
+    is_cache_new: bool = True
+    cache_age_s: float = 0.0
+    # The brain's instruction to the worker: the cache's id, its slot, and whether to refresh it.
+    cache_use: tuple[int, int, bool] | None = field(default=None, repr=False)
 
 
 class Batch(list[Observation]):

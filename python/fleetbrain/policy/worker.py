@@ -18,6 +18,7 @@ from typing import Any
 import numpy as np
 
 from fleetbrain.policy import protocol
+from fleetbrain.policy.caches import CacheStore, FreeFunction, RefreshFunction
 from fleetbrain.policy.chunk_encoding import ChunkEncoder, EncodedChunk, encode_error
 from fleetbrain.policy.values import Batch, Chunk, Joint, Observation, Plan, Purpose, Task
 
@@ -46,8 +47,10 @@ class Worker:
     """Runs the policy function, and keeps one robot's bad input from failing the others."""
 
     def __init__(self, compute_chunks: PolicyFunction, example_tensors: Mapping[str, Any],
-                 example_task: Task | None, settings: dict[str, Any]) -> None:
+                 example_task: Task | None, settings: dict[str, Any],
+                 caches: CacheStore | None) -> None:
         self.compute_chunks = compute_chunks
+        self.caches = caches
         self.example_tensors = example_tensors
         self.example_task = example_task
         self.joints = tuple(decode_joint(joint) for joint in settings["joints"])
@@ -82,6 +85,8 @@ class Worker:
     def call_policy(self, batch: Batch) -> list[Chunk | None]:
         batch_size = len(batch)  # The policy may modify the list.
         start_time = time.monotonic()
+        if self.caches:
+            self.caches.open_caches(batch)
         chunks = self.compute_chunks(batch)
         self.success_duration_s = time.monotonic() - start_time
         if not isinstance(chunks, Sized):
@@ -92,10 +97,22 @@ class Worker:
                 f"the policy returned {len(chunks)} chunks for {batch_size} observations")
         return list(chunks)
 
+    def encode_chunk(self, batch_index: int, chunk: Chunk | None) -> EncodedChunk:
+        """Encodes a refusal in place of a chunk that a robot would reject."""
+        try:
+            if self.caches:
+                self.caches.check_size(batch_index)
+            return (EncodedChunk(None, b"", "the policy returned None") if chunk is None
+                    else self.encoder.convert_chunk(chunk))
+        except Exception as error:
+            return encode_error(error, has_raised=False)
+
     def run_example(self, batch_size: int, purpose: Purpose = Purpose.CALIBRATION) -> None:
         """Raises an exception if the policy is broken, whatever the robots send."""
         chunks = self.call_policy(Batch(self.make_example(purpose) for _ in range(batch_size)))
-        for chunk in chunks:
+        for index, chunk in enumerate(chunks):
+            if self.caches:
+                self.caches.check_size(index)
             if chunk is not None:
                 self.encoder.convert_chunk(chunk)
         if self.has_example_chunk and chunks[0] is None:
@@ -152,10 +169,12 @@ class Worker:
         observations = list(batch)
         start_time = time.monotonic()
         try:
-            return [self.encoder.encode_chunk(chunk) for chunk in self.call_policy(batch)]
+            return [self.encode_chunk(*entry) for entry in enumerate(self.call_policy(batch))]
         except Exception as error:
             self.failure_duration_s = time.monotonic() - start_time
             self.log_failure(observations)
+            if self.caches:
+                self.caches.discard_caches()
             refusal = encode_error(error, has_raised=True)
         self.batch_error = refusal.error
         if len(indices) == 1:
@@ -228,7 +247,9 @@ def report_termination(connection: protocol.Connection) -> Iterator[None]:
 
 def serve_policy(compute_chunks: PolicyFunction, example_tensors: Mapping[str, Any] | None = None,
                  example_task: Task | None = None,
-                 warm_up_batch_sizes: Iterable[int] | None = None) -> None:
+                 warm_up_batch_sizes: Iterable[int] | None = None,
+                 refresh_caches: RefreshFunction | None = None,
+                 free_cache: FreeFunction | None = None) -> None:
     """Serves batches until the brain exits.
 
     `compute_chunks` returns one Chunk for each observation, or None to refuse that robot. Before
@@ -237,19 +258,27 @@ def serve_policy(compute_chunks: PolicyFunction, example_tensors: Mapping[str, A
     that pads its batches can name fewer sizes in `warm_up_batch_sizes`. If it raises an exception,
     it is called again with parts of the batch. Each call gets arrays of its own, which it may
     modify and keep.
+
+    With [policy.cache], `refresh_caches` is the slow stage: before `compute_chunks`, it gets the
+    observations whose cache is new or due. `free_cache` gets each cache that is no longer used.
     """
     connection = protocol.Connection(open_connection())
     with connection.stream, report_termination(connection):
         try:
             settings, _ = connection.receive_request()
-            worker = Worker(compute_chunks, example_tensors or {}, example_task, settings)
+            if "cache" not in settings and (refresh_caches or free_cache):
+                raise ValueError("refresh_caches and free_cache need the table [policy.cache]")
+            caches = (CacheStore(settings["cache"], refresh_caches, free_cache)
+                      if "cache" in settings else None)
+            worker = Worker(compute_chunks, example_tensors or {}, example_task, settings, caches)
             for size in select_warm_up_sizes(warm_up_batch_sizes, settings["max_batch"]):
                 worker.run_example(size, Purpose.WARM_UP)
                 if settings.get("accepts_progress"):
                     connection.send_reply({"type": "progress"})
             connection.send_chunks([])
             while True:
-                connection.send_chunks(worker.run_batch(protocol.BatchRequest(connection)))
+                chunks = worker.run_batch(protocol.BatchRequest(connection))
+                connection.send_chunks(chunks, caches.refresh_duration_s if caches else 0)
         except protocol.ConnectionClosedError:
             return
         except Exception:

@@ -24,6 +24,11 @@ constexpr double kMinEvictionLoad = 1.3;
 
 bool is_served(const RobotService* robot) { return robot->state == ServiceState::kServed; }
 
+std::size_t count_computed_robots(const std::vector<RobotService*>& robots) {
+  return std::ranges::count(robots, false,
+                            [](const RobotService* robot) { return robot->demand.is_held; });
+}
+
 }  // namespace
 
 double Admission::compute_budget_hz(double utilization) const {
@@ -82,6 +87,7 @@ void Admission::exclude_pause(Duration duration) {
 
 void Admission::update_plan(BrainTime now, const WorkerPool& workers, Duration hold_time) {
   capacity_hz_ = workers.compute_capacity_hz(now);
+  max_robot_count_ = workers.get_max_robot_count(now);
   if (degradation_ >= proto::DEGRADATION_SHEDDING) {
     capacity_hz_ = std::min(capacity_hz_, workers.get_driver_limits().get_request_capacity_hz());
   }
@@ -174,6 +180,22 @@ void Admission::update_covering_rates(const WorkerPool& workers, const RequestRa
   task_min_rate_hz_ = min_rates_.active_hz + excess_hz / std::max(working_count, 1);
 }
 
+void Admission::limit_robot_count(BrainTime now, std::vector<RobotService*>& candidates) const {
+  if (candidates.size() <= max_robot_count_) {
+    return;
+  }
+  std::ranges::stable_sort(candidates, std::greater{}, [](const RobotService* robot) {
+    return std::tuple(robot->demand.is_held, robot->demand.shed_rank, is_served(robot));
+  });
+  const std::size_t kept_count =
+      max_robot_count_ + (candidates.size() - count_computed_robots(candidates));
+  for (; candidates.size() > kept_count; candidates.pop_back()) {
+    if (std::exchange(candidates.back()->state, ServiceState::kShed) != ServiceState::kShed) {
+      candidates.back()->state_time = now;
+    }
+  }
+}
+
 void Admission::update_shedding(BrainTime now) {
   std::vector<RobotService*> candidates;
   candidates.reserve(robots_.size());
@@ -184,6 +206,7 @@ void Admission::update_shedding(BrainTime now) {
       robot->state_time = now;
     }
   }
+  limit_robot_count(now, candidates);
   const double min_demand_hz = compute_demand_hz(candidates, min_rates_);
   const bool is_overloaded = min_demand_hz > compute_budget_hz(kMaxUtilization);
   overload_time_ = is_overloaded ? std::optional(overload_time_.value_or(now)) : std::nullopt;
@@ -217,7 +240,10 @@ bool Admission::reserve_capacity(BrainTime now, const RobotService& robot) {
     return reservation.first == robot.key || reservation.second <= now;
   });
   const auto robot_count = static_cast<double>(reservation_end_times_.size() + 1);
-  const bool has_capacity = degradation_ < proto::DEGRADATION_SHEDDING &&
+  const bool has_slot =
+      max_robot_count_ == SIZE_MAX ||
+      count_computed_robots(served_robots_) + reservation_end_times_.size() < max_robot_count_;
+  const bool has_capacity = has_slot && degradation_ < proto::DEGRADATION_SHEDDING &&
                             !layouts_.would_exclude(robot) &&
                             served_min_demand_hz_ + robot_count * task_min_rate_hz_ <=
                                 compute_budget_hz(kTargetUtilization);

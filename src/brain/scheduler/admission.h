@@ -66,6 +66,8 @@ class Admission {
   void update_min_rates(const WorkerPool& workers, Duration hold_time);
   void update_covering_rates(const WorkerPool& workers, const RequestRates& limits);
   void update_shedding(BrainTime now);
+  // Sheds and removes the `candidates` beyond max_robot_count_.
+  void limit_robot_count(BrainTime now, std::vector<RobotService*>& candidates) const;
 
   ControlConfig control_;
   RequestRates min_rates_;
@@ -76,6 +78,7 @@ class Admission {
   RequestRates max_rates_;  // The nominal ones, or what the policy's speed allows one robot.
   LayoutSelection layouts_;
   double capacity_hz_ = 0;
+  std::size_t max_robot_count_ = SIZE_MAX;  // That need a worker; see WorkerPool.
   double demand_hz_ = 0;
   double scene_change_count_ = 0;  // It decays exponentially.
   Duration mean_round_trip_{};

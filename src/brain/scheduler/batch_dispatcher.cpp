@@ -62,7 +62,12 @@ void BatchDispatcher::handle_batch_completion(BrainTime now, std::size_t worker_
              std::ranges::count(has_valid_chunk_, true) == 0) {
     outcome = BatchOutcome::kUnrepresentative;
   }
-  FinishedBatch batch = state_.workers.finish_batch(now - delivery_delay, worker_index, outcome);
+  FinishedBatch batch = state_.workers.finish_batch(
+      now - delivery_delay, worker_index, outcome,
+      outcome == BatchOutcome::kComputed
+          ? (*chunks)[std::ranges::find(has_valid_chunk_, true) - has_valid_chunk_.begin()]
+                .refresh_time
+          : 0ns);
   state_.timings.record_batch_end(now, worker_index, batch.request_contexts);
   defers_suspects_ |=
       batch.is_trial() && (std::ranges::any_of(faults, &InputFault::has_raised) ||
@@ -197,7 +202,7 @@ std::optional<std::size_t> BatchDispatcher::find_overtaken_layout(BrainTime now)
              : std::nullopt;
 }
 
-bool BatchDispatcher::select_batch(BrainTime now) {
+bool BatchDispatcher::select_batch(BrainTime now, std::size_t worker_index) {
   const CostModel& cost_model = state_.workers.get_cost_model();
   const std::size_t max_size = state_.planner.get_size_limit();
   const std::optional<std::size_t> overtaken_layout = find_overtaken_layout(now);
@@ -219,7 +224,8 @@ bool BatchDispatcher::select_batch(BrainTime now) {
       const bool is_critical =
           order_time <= critical_time && state_.planner.is_critical(now, request.context);
       if (is_critical != is_critical_pass || !can_run_request(request.context, finish_time) ||
-          (overtaken_layout && request.layout_hash != *overtaken_layout)) {
+          (overtaken_layout && request.layout_hash != *overtaken_layout) ||
+          state_.caches.awaits_other_worker(request.context, worker_index)) {
         continue;
       }
       const bool needs_trial = state_.isolation.get_trial_count(request.context.robot_key) > 0 ||
@@ -246,7 +252,9 @@ bool BatchDispatcher::select_batch(BrainTime now) {
 
 void BatchDispatcher::start_batches(BrainTime now) {
   state_.dispatch_time = BrainTime::max();
-  while (const std::optional<std::size_t> worker_index = state_.workers.find_idle_worker()) {
+  std::size_t first_index = 0;
+  while (const std::optional<std::size_t> worker_index =
+             state_.workers.find_idle_worker(first_index)) {
     if (state_.queue.get_entries().empty()) {
       return;
     }
@@ -254,13 +262,17 @@ void BatchDispatcher::start_batches(BrainTime now) {
       state_.dispatch_time = start_time;
       return;
     }
-    const bool is_trial = select_batch(now);
+    const bool is_trial = select_batch(now, *worker_index);
     if (std::exchange(defers_suspects_, false) && batch_robots_.empty()) {
       continue;
     }
     if (batch_robots_.empty()) {
       refuse_expired_requests(now);
-      return;
+      if (!state_.workers.has_affinity()) {
+        return;
+      }
+      first_index = *worker_index + 1;
+      continue;
     }
     const bool has_task = state_.queue.find_request(batch_robots_.front())->task_hash != 0;
     if (state_.isolation.get_trial_count(batch_robots_.front()) > 0 &&
@@ -275,15 +287,6 @@ void BatchDispatcher::start_batches(BrainTime now) {
 void BatchDispatcher::start_batch(BrainTime now, std::size_t worker_index, bool is_trial) {
   const CostModel& cost_model = state_.workers.get_cost_model();
   const std::size_t size = batch_robots_.size();
-  const BrainTime likely_time = now + cost_model.predict_likely_time(size);
-  // An unmeasured policy may take half of the horizon. If a missed batch causes fallback, so does a
-  // chunk that is discarded after an overrun, and the splice time allows for a longer one.
-  const BrainTime safe_time =
-      now + 2 * state_.planner.get_late_request_timeout() +
-      (cost_model.has_samples()
-           ? std::max(cost_model.predict_upper_time(size, 1),
-                      cost_model.predict_upper_time(size, 2) - kAcceptedTrimmedTime)
-           : state_.admission.get_control().horizon / 2);
   std::vector<RequestContext> contexts;
   std::vector<PolicyInput> inputs;
   BatchPlans& plans = batch_plans_.at(worker_index);
@@ -293,6 +296,7 @@ void BatchDispatcher::start_batch(BrainTime now, std::size_t worker_index, bool 
   }
   contexts.reserve(size);
   inputs.reserve(size);
+  batch_entries_.clear();
   for (const RobotKey key : batch_robots_) {
     auto& [context, queued_input, committed_motion, layout_hash, decoded_bytes] =
         state_.queue.take_request(key);
@@ -309,13 +313,32 @@ void BatchDispatcher::start_batch(BrainTime now, std::size_t worker_index, bool 
                              /*needs_policy_state=*/context.state_source == StateSource::kOwner);
       continue;
     }
-    plans.add_request(*robot, context, context.choose_delay(likely_time, safe_time));
-    state_.planner.record_dispatch(now, context, size, robot->service);
+    batch_entries_.push_back(robot);
     contexts.push_back(context);
     inputs.push_back(std::move(input));
   }
   if (inputs.empty()) {
     return;
+  }
+  const std::size_t refresh_count =
+      state_.caches.is_enabled() ? state_.caches.open_caches(now, worker_index, contexts, inputs)
+                                 : 0;
+  const BrainTime start_time =
+      now + state_.workers.get_refresh_model().predict_extra_time(size, refresh_count);
+  const BrainTime likely_time = start_time + cost_model.predict_likely_time(size);
+  // An unmeasured policy may take half of the horizon. If a missed batch causes fallback, so does a
+  // chunk that is discarded after an overrun, and the splice time allows for a longer one.
+  const BrainTime safe_time =
+      start_time + 2 * state_.planner.get_late_request_timeout() +
+      (cost_model.has_samples()
+           ? std::max(cost_model.predict_upper_time(size, 1),
+                      cost_model.predict_upper_time(size, 2) - kAcceptedTrimmedTime)
+           : state_.admission.get_control().horizon / 2);
+  for (std::size_t index = 0; index < inputs.size(); ++index) {
+    const RequestContext& context = contexts[index];
+    RobotEntry& robot = *batch_entries_[index];
+    plans.add_request(robot, context, context.choose_delay(likely_time, safe_time));
+    state_.planner.record_dispatch(start_time, context, size, robot.service);
   }
   // A calibration can copy the first input, or the first with a task.
   plans.fill_input(0, inputs.front());
@@ -334,6 +357,7 @@ void BatchDispatcher::start_batch(BrainTime now, std::size_t worker_index, bool 
   state_.timings.record_batch_start(now, worker_index, inputs.size());
   last_batch_time_ = now;
   state_.workers.start_batch(now, worker_index, inputs.size(), std::move(contexts), is_trial);
+  state_.workers.set_refresh_count(worker_index, refresh_count);
   environment_.start_batch(worker_index, std::move(inputs));
 }
 
@@ -384,6 +408,8 @@ void BatchDispatcher::start_calibration_batch(BrainTime now, std::size_t worker_
   }
   last_batch_time_ = now;
   state_.workers.start_batch(now, worker_index, inputs.size(), {}, /*is_trial=*/false, has_task);
+  state_.workers.set_refresh_count(worker_index,
+                                   state_.workers.get_refresh_model().is_enabled() ? 1 : 0);
   environment_.start_batch(worker_index, std::move(inputs));
 }
 

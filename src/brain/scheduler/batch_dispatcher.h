@@ -23,7 +23,7 @@ class BatchDispatcher {
 
  private:
   // Chooses batch_robots_ from the queue. Returns true if the batch is a trial.
-  bool select_batch(BrainTime now);
+  bool select_batch(BrainTime now, std::size_t worker_index);
   [[nodiscard]] bool can_run_request(const RequestContext& request, BrainTime finish_time) const;
   // The layout of a request that has already waited for a batch of the queue's first robot.
   [[nodiscard]] std::optional<std::size_t> find_overtaken_layout(BrainTime now) const;
@@ -53,6 +53,7 @@ class BatchDispatcher {
   bool should_use_example_ = false;
   std::vector<RobotKey> batch_robots_;
   std::vector<BatchPlans> batch_plans_{state_.workers.get_worker_count()};  // By worker.
+  std::vector<RobotEntry*> batch_entries_;  // Used only within start_batch.
   // For each input of the newest finished batch.
   std::vector<bool> has_valid_chunk_;
   std::vector<std::optional<ChunkStamp>> stamps_;

@@ -34,6 +34,7 @@ void ChunkScheduler::update_config(const ClusterConfig& config) {
   state_.admission.update_config(config.control);
   state_.isolation.update_config(config.control);
   state_.workers.update_config(config);
+  state_.caches.update_config(config);
   state_.timings.set_model_version(config.policy.model_version);
   replies_.update_config(config);
   intake_.update_config(config);
@@ -48,6 +49,7 @@ void ChunkScheduler::exclude_pause(Duration duration) {
 void ChunkScheduler::handle_worker_ready(BrainTime now, std::size_t worker_index,
                                          Duration warm_up_time) {
   state_.workers.mark_ready(now, worker_index, warm_up_time);
+  state_.caches.drop_caches(worker_index);
   state_.isolation.extend_quarantines(now, state_.workers);
 }
 
@@ -115,6 +117,7 @@ BrainStatus ChunkScheduler::get_status(BrainTime now) const {
       .measured_rate_hz = rate_meter_.compute_rate_hz(/*is_working=*/true),
       .measured_idle_rate_hz = rate_meter_.compute_rate_hz(/*is_working=*/false),
       .max_rate_hz = max_hz < nominal_hz ? max_hz : 0,
+      .keeps_caches = state_.caches.is_enabled(),
       .required_horizon = state_.compute_required_horizon(),
       .policy_fault_description = state_.describe_policy_fault(),
       .hold_time_p99 = robot_count > 0 ? replies_.compute_hold_time_p99() : Duration{},

@@ -98,6 +98,7 @@ Result<> decode_request(proto::ChunkRequest& request, std::size_t joint_count,
   input.observation_time = RobotTime{Duration{request.observation_time_ns()}};
   input.scene_version = request.scene_version();
   input.is_calibration = false;
+  input.cache.reset();
   RETURN_IF_ERROR(validate_attachments({}, request.policy_state().data()));
   input.state = request.policy_state().data();
   RETURN_IF_ERROR(decode_joint_values(request.joint_positions(), "joint_positions", joint_count,

@@ -226,6 +226,9 @@ void RequestIntake::admit_request(BrainTime now, const RequestContext& request_c
     replies_.send_go_local(now, request_context, proto::GoLocal::REASON_DEADLINE,
                            "the policy needs the observation");
   } else {
+    if (state_.caches.is_enabled()) {
+      state_.caches.assign_worker(now, queued.context);
+    }
     decoding_.submit_request(now, queued, robot, request.has_frame() ? &request.frame() : nullptr);
   }
 }

@@ -62,7 +62,7 @@ void RequestPlanner::update_plan(BrainTime now) {
                                                        1 / admission_.get_rates().active_hz)))
                            : SIZE_MAX;
   batch_time_ = cost_model.predict_time(batch_size_);
-  batch_interval_ = batch_time_ / worker_count;
+  batch_interval_ = workers_.has_affinity() ? batch_time_ : batch_time_ / worker_count;
   const Duration extended_time =
       batch_time_ + scale_duration(batch_interval_, kBatchExtensionFraction);
   for (extended_size_ = batch_size_;
@@ -122,7 +122,8 @@ void RequestPlanner::spread_phases(BrainTime now, double rate_hz) {
 std::size_t RequestPlanner::choose_batch_size(BrainTime now) const {
   const RequestQueue::Entries& entries = queue_.get_entries();
   const std::size_t worker_count = workers_.get_worker_count();
-  if (is_inviting_ || worker_count == 1 || entries.size() <= extended_size_) {
+  if (is_inviting_ || worker_count == 1 || workers_.has_affinity() ||
+      entries.size() <= extended_size_) {
     return get_size_limit();
   }
   const std::size_t size = extended_size_ + (entries.size() - extended_size_) / (worker_count + 1);
@@ -179,7 +180,7 @@ Duration RequestPlanner::get_guard_time(const RobotService& robot) const {
 
 bool RequestPlanner::needs_invitation(const RobotService& robot) const {
   return !robot.demand.is_held && !admission_.get_rates().is_link_limited(robot) &&
-         !awaits_replies(robot) &&
+         !workers_.has_affinity() && !awaits_replies(robot) &&
          wait_time_ - get_lead_time(robot) >
              scale_duration(admission_.get_control().horizon, kMinInvitationGain);
 }
@@ -259,7 +260,8 @@ Duration RequestPlanner::predict_hold_time(const RobotService& robot) const {
   const std::size_t size = std::min(batch_size_ + 1, max_size);
   const std::size_t batch_count = 1 + queue_.get_entries().size() / max_size;
   return get_guard_time(robot) + cost_model.predict_upper_time(size, kHoldDeviationCount) +
-         cost_model.predict_time(size) * batch_count / workers_.get_worker_count();
+         cost_model.predict_time(size) * batch_count /
+             (workers_.has_affinity() ? 1 : workers_.get_worker_count());
 }
 
 void RequestPlanner::fill_schedule(const RequestContext& request, const RobotService& robot,
@@ -396,7 +398,9 @@ BrainTime RequestPlanner::get_batch_start_time() const {
   if (should_wait) {
     return invited_batch_time_ + late_request_timeout_;
   }
-  return entries.size() < batch_size_ && !is_inviting_ ? staggered_start_time_ : BrainTime::min();
+  return entries.size() < batch_size_ && !is_inviting_ && !workers_.has_affinity()
+             ? staggered_start_time_
+             : BrainTime::min();
 }
 
 }  // namespace fleetbrain

@@ -2,6 +2,7 @@
 
 #include "brain/brain_status.h"
 #include "brain/robot_table.h"
+#include "brain/scheduler/cache_table.h"
 #include "brain/scheduler/fault_isolation.h"
 #include "brain/scheduler/input_pool.h"
 #include "brain/scheduler/output_monitor.h"
@@ -22,6 +23,7 @@ struct SchedulerState {
   Admission admission;
   WorkerPool workers;
   OutputMonitor outputs{workers};
+  CacheTable caches{workers};
   RequestQueue queue;
   RequestPlanner planner{admission, workers, queue};
   InputPool input_pool;
@@ -50,6 +52,7 @@ struct SchedulerState {
   void update_plan(BrainTime now) {
     admission.update_plan(now, workers, planner.get_planned_hold_time());
     planner.update_plan(now);
+    caches.remove_absent_robots(now);
   }
   // Call it before any reply, whose trial_count must include the trials of an overdue batch.
   void detect_overdue_batches(BrainTime now) {

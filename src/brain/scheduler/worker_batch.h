@@ -47,6 +47,8 @@ struct WorkerBatch {
   BrainTime late_time;      // A normal batch has finished by then.
   Duration restart_time{};  // What the worker's newest warm-up took.
   std::vector<RequestContext> request_contexts;
+  std::size_t refresh_count = 0;
+  Duration extra_time{};  // See RefreshModel.
 
   // nullptr if the batch holds no request of the robot.
   [[nodiscard]] const RequestContext* find_request(RobotKey robot_key) const {

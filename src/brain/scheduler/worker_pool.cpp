@@ -35,6 +35,10 @@ void WorkerPool::update_config(const ClusterConfig& config) {
       std::clamp(horizon_ - nominal_period_, horizon_ / 2,
                  std::max(horizon_ / 2, horizon_ * worker_count / (worker_count + 1)));
   configured_batch_size_ = config.policy.max_batch;
+  const std::optional<CacheConfig>& cache = config.policy.cache;
+  slot_count_ = cache ? std::optional(cache->get_slot_count()) : std::nullopt;
+  refresh_model_.set_nominal_fraction(
+      cache ? std::min(cache->refresh_rate_hz / config.control.rate_hz, 1.0) : 0);
   update_max_batch_size();
 }
 
@@ -65,9 +69,10 @@ bool WorkerPool::needs_calibration(BrainTime now, std::size_t worker_index, bool
          (!run.was_timely && !run.was_calibration);
 }
 
-std::optional<std::size_t> WorkerPool::find_idle_worker() const {
-  const auto worker = std::ranges::find_if(
-      workers_, [](const Worker& candidate) { return candidate.is_ready() && !candidate.batch; });
+std::optional<std::size_t> WorkerPool::find_idle_worker(std::size_t first_index) const {
+  const auto worker = std::find_if(
+      workers_.begin() + static_cast<std::ptrdiff_t>(first_index), workers_.end(),
+      [](const Worker& candidate) { return candidate.is_ready() && !candidate.batch; });
   return worker != workers_.end() ? std::optional(worker - workers_.begin()) : std::nullopt;
 }
 
@@ -114,6 +119,14 @@ void WorkerPool::start_batch(BrainTime now, std::size_t worker_index, std::size_
                   .late_time = now + (cost_model_.has_samples() ? expected_time : overrun_limit),
                   .restart_time = worker.warm_up_time,
                   .request_contexts = std::move(request_contexts)};
+}
+
+void WorkerPool::set_refresh_count(std::size_t worker_index, std::size_t refresh_count) {
+  WorkerBatch& batch = *workers_[worker_index].batch;
+  batch.refresh_count = refresh_count;
+  batch.extra_time = refresh_model_.predict_extra_time(batch.size, refresh_count);
+  batch.hang_timeout += batch.extra_time;
+  batch.late_time += batch.extra_time;
 }
 
 const WorkerBatch* WorkerPool::find_batch(RobotKey robot_key) const {
@@ -177,7 +190,7 @@ BatchVerdict WorkerPool::judge_batch(BrainTime now, const FinishedBatch& batch,
 }
 
 FinishedBatch WorkerPool::finish_batch(BrainTime now, std::size_t worker_index,
-                                       BatchOutcome outcome) {
+                                       BatchOutcome outcome, Duration refresh_time) {
   Worker& worker = workers_.at(worker_index);
   CHECK(worker.batch.has_value());
   FinishedBatch batch{*std::exchange(worker.batch, std::nullopt)};
@@ -214,8 +227,16 @@ FinishedBatch WorkerPool::finish_batch(BrainTime now, std::size_t worker_index,
   }
   if (outcome == BatchOutcome::kComputed && batch.pause_time == 0ns &&
       !(batch.is_too_slow() && batch.kind == BatchKind::kTimedTrial)) {
+    if (refresh_model_.is_enabled()) {
+      refresh_model_.record_batch(batch.size, batch.refresh_count, refresh_time,
+                                  batch.kind == BatchKind::kCalibration);
+      batch.extra_time = refresh_model_.predict_extra_time(batch.size, batch.refresh_count);
+    }
+    // An overestimated slow stage must not make the rest of the batch seem free.
+    const Duration mean_batch_time =
+        std::max(batch.duration - batch.extra_time, batch.duration - refresh_time);
     batch.has_changed_speed =
-        cost_model_.record_batch(batch.size, batch.duration, is_shift_urgent(batch));
+        cost_model_.record_batch(batch.size, mean_batch_time, is_shift_urgent(batch));
     update_max_batch_size();
   } else if (batch.size == 0 && batch.duration + batch.pause_time <= max_batch_time_ &&
              is_policy_too_slow()) {
@@ -321,8 +342,11 @@ double WorkerPool::compute_capacity_hz(BrainTime now, double rate_hz) const {
 }
 
 double WorkerPool::compute_nominal_capacity_hz(BrainTime now) const {
-  return compute_throughput_hz(now, find_batch_size(std::max(nominal_period_ * std::ssize(workers_),
-                                                             2 * cost_model_.predict_time(0))));
+  return std::min(
+      static_cast<double>(get_max_robot_count(now)) / to_seconds(nominal_period_),
+      compute_throughput_hz(now, find_batch_size(std::max(
+                                     nominal_period_ * (has_affinity() ? 1 : std::ssize(workers_)),
+                                     2 * cost_model_.predict_time(0)))));
 }
 
 double WorkerPool::compute_proven_capacity_hz(BrainTime now) const {
@@ -337,9 +361,9 @@ BrainTime WorkerPool::predict_free_time(BrainTime now, double deviation_count) c
       return now;
     }
     if (worker.is_ready() && !worker.batch->is_overdue()) {
-      free_time =
-          std::min(free_time, worker.batch->start_time + cost_model_.predict_upper_time(
-                                                             worker.batch->size, deviation_count));
+      free_time = std::min(free_time,
+                           worker.batch->start_time + worker.batch->extra_time +
+                               cost_model_.predict_upper_time(worker.batch->size, deviation_count));
     }
   }
   return std::max(free_time, now);

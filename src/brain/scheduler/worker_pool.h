@@ -6,6 +6,7 @@
 
 #include "brain/brain_environment.h"
 #include "brain/scheduler/cost_model.h"
+#include "brain/scheduler/refresh_model.h"
 #include "brain/scheduler/worker_batch.h"
 #include "config/cluster_config.h"
 
@@ -42,7 +43,19 @@ class WorkerPool {
   [[nodiscard]] std::size_t count_workers(WorkerState state) const {
     return std::ranges::count(workers_, state, &Worker::state);
   }
-  [[nodiscard]] std::optional<std::size_t> find_idle_worker() const;
+  [[nodiscard]] std::optional<std::size_t> find_idle_worker(std::size_t first_index = 0) const;
+  // Whether it is ready, and has no overdue batch.
+  [[nodiscard]] bool is_available(std::size_t worker_index) const {
+    const Worker& worker = workers_[worker_index];
+    return worker.is_ready() && !(worker.batch && worker.batch->is_overdue());
+  }
+  // Whether a request must wait for one of several workers, which has its robot's cache.
+  [[nodiscard]] bool has_affinity() const { return slot_count_ && workers_.size() > 1; }
+  // The robots whose caches fit the usable workers.
+  [[nodiscard]] std::size_t get_max_robot_count(BrainTime now) const {
+    return slot_count_ ? *slot_count_ * std::max<std::size_t>(count_usable_workers(now), 1)
+                       : SIZE_MAX;
+  }
   // The idle worker whose newest batch is the oldest, which can be corrupt.
   [[nodiscard]] std::optional<std::size_t> find_longest_idle_worker() const;
   // Whether a calibration must first show that the worker is healthy, if the result of a trial on
@@ -53,6 +66,8 @@ class WorkerPool {
   void start_batch(BrainTime now, std::size_t worker_index, std::size_t batch_size,
                    std::vector<RequestContext> request_contexts, bool is_trial = false,
                    bool has_task = false);
+  // Call it after start_batch.
+  void set_refresh_count(std::size_t worker_index, std::size_t refresh_count);
   // The newest running batch that holds one of the robot's requests, or nullptr.
   [[nodiscard]] const WorkerBatch* find_batch(RobotKey robot_key) const;
   // A robot has one computation at a time. A request supersedes one for another scene, or an
@@ -66,7 +81,8 @@ class WorkerPool {
     return workers_.at(worker_index).batch.value().size;
   }
   // After kFailed the worker is not ready.
-  FinishedBatch finish_batch(BrainTime now, std::size_t worker_index, BatchOutcome outcome);
+  FinishedBatch finish_batch(BrainTime now, std::size_t worker_index, BatchOutcome outcome,
+                             Duration refresh_time = {});
   // By the cost model, not even a batch of one is answered in time.
   [[nodiscard]] bool is_policy_too_slow() const;
   // The whole process was stopped for `duration`, which says nothing about the policy.
@@ -102,6 +118,7 @@ class WorkerPool {
   }
   [[nodiscard]] const DriverLimits& get_driver_limits() const { return driver_limits_; }
   [[nodiscard]] const CostModel& get_cost_model() const { return cost_model_; }
+  [[nodiscard]] const RefreshModel& get_refresh_model() const { return refresh_model_; }
 
  private:
   struct TimelyRequest {
@@ -138,6 +155,8 @@ class WorkerPool {
   // The newest request that was computed without an overrun: without a task, and with one.
   std::array<TimelyRequest, 2> timely_requests_;
   CostModel cost_model_;
+  RefreshModel refresh_model_;
+  std::optional<std::size_t> slot_count_;  // Of each worker's caches.
   DriverLimits driver_limits_;
   Duration horizon_{};
   Duration nominal_period_{};

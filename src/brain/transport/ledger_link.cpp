@@ -145,6 +145,7 @@ proto::LoadReport LedgerLink::count_robots(BrainTime now, const BrainStatus& sta
   report.set_is_batch_size_growing(status.is_batch_size_growing);
   report.set_capacity_error(static_cast<float>(status.capacity_error));
   report.set_demand_hz(static_cast<float>(status.demand_hz));
+  report.set_keeps_caches(status.keeps_caches);
   report.set_degradation(status.degradation);
   report.set_busy_fraction(static_cast<float>(status.timings.busy_fraction));
   report.set_robot_count(static_cast<std::uint32_t>(status.robot_count));

@@ -178,6 +178,7 @@ bool plan_sync_leases(BrainTime now, LeaderContext& context, const proto::RobotC
        .is_served = sync.control_state() == proto::SyncRequest::CONTROL_STATE_CLOUD &&
                     sync.adopted_epoch() == owner->epoch(),
        .has_path_fault = sync.link().path_fault() != proto::PATH_FAULT_NONE,
+       .has_attempt = sync.has_current_attempt(),
        .forwarding_brain =
            call.has_brain_id() ? std::optional(BrainId{call.brain_id()}) : std::nullopt});
   renew_stale_leases(context, sync, *owner, *standby, decision);

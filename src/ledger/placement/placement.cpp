@@ -160,8 +160,11 @@ class Placement::Implementation {
       }
       return {.new_standby = standby};
     }
-    return has_failed_owner ? PlacementDecision{}
-                            : plan_move(now, robot_id, /*is_urgent=*/false, std::nullopt);
+    const auto& report = pool_.get_brain(now, *brains.owner).report;
+    const bool needs_cache = failure_report.has_attempt && report && report->keeps_caches();
+    return has_failed_owner || needs_cache
+               ? PlacementDecision{}
+               : plan_move(now, robot_id, /*is_urgent=*/false, std::nullopt);
   }
 
   [[nodiscard]] const PoolView& get_pool() const { return pool_; }

@@ -28,6 +28,7 @@ struct FailureReport {
   bool is_served = false;           // The robot runs the owner's chunks.
   // The path to the owner, or to the one that the robot has just left, passes probes but no chunks.
   bool has_path_fault = false;
+  bool has_attempt = false;
   std::optional<BrainId> forwarding_brain;  // The brain through which the report came.
 
   [[nodiscard]] bool is_empty() const {

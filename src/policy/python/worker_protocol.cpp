@@ -90,10 +90,14 @@ json encode_plan(const Trajectory& plan, std::size_t joint_count, std::string& m
 
 // Workers before 0.5.0 accept no further element in the result of encode_input.
 json encode_context(const PolicyInput& input, std::string& message) {
+  json cache;
+  if (input.cache && !input.is_calibration) {
+    cache = json::array({input.cache->id, input.cache->slot_index, input.cache->needs_refresh});
+  }
   return json::array({input.sequence.value, to_nanoseconds(input.observation_time),
                       input.scene_version, input.task ? input.task->attempt : 0,
                       input.task ? input.task->pick_state : PickState::kIdle, input.is_calibration,
-                      append_data(input.state, message), input.state.size()});
+                      append_data(input.state, message), input.state.size(), std::move(cache)});
 }
 
 Result<> consume_values(std::string_view& data, std::size_t count, std::vector<float>& output) {
@@ -195,14 +199,20 @@ void encode_warm_up(const ClusterConfig& config, Duration batch_timeout, std::st
                       {"max_acceleration", joint.max_acceleration}});
   }
   message.assign(kPrefixBytes, 0);
-  finish_message({{"type", "warm_up"},
-                  {"joints", std::move(joints)},
-                  {"accepts_progress", true},
-                  {"accepts_attachments", true},
-                  {"batch_timeout_s", to_seconds(batch_timeout)},
-                  {"max_batch", config.policy.max_batch},
-                  {"horizon_s", to_seconds(config.control.horizon)}},
-                 message);
+  json header{{"type", "warm_up"},
+              {"joints", std::move(joints)},
+              {"accepts_progress", true},
+              {"accepts_attachments", true},
+              {"batch_timeout_s", to_seconds(batch_timeout)},
+              {"max_batch", config.policy.max_batch},
+              {"horizon_s", to_seconds(config.control.horizon)}};
+  if (const std::optional<CacheConfig>& cache = config.policy.cache) {
+    // The worker frees a cache only after the brain has stopped using it.
+    header["cache"] = {{"max_bytes", static_cast<std::uint64_t>(cache->robot_mib * (1 << 20))},
+                       {"has_refresh", cache->refresh_rate_hz > 0},
+                       {"idle_timeout_s", 2 * to_seconds(get_cache_idle_timeout(config.control))}};
+  }
+  finish_message(header, message);
 }
 
 void encode_batch(std::span<const PolicyInput> inputs, std::span<const std::size_t> input_indices,
@@ -251,6 +261,7 @@ Result<BufferSet> decode_reply(std::string_view data, std::string_view header,
     if (reply.contains("error")) {
       return Error{"failed: " + reply["error"].get<std::string>()};
     }
+    const Duration refresh_time = decode_seconds(reply.value("refresh_duration_s", 0.0));
     for (std::size_t index = 0; index < input_indices.size(); ++index) {
       const std::size_t input_index = input_indices[index];
       PolicyChunk& chunk = chunks[input_index];
@@ -268,6 +279,7 @@ Result<BufferSet> decode_reply(std::string_view data, std::string_view header,
         chunk.clear();
         faults.push_back({input_index, /*has_raised=*/false, result.error().message});
       }
+      chunk.refresh_time = refresh_time;
     }
     for (const json& fault : reply.value("faults", json::array())) {
       const std::size_t index = fault.at(0);

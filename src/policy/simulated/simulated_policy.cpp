@@ -36,8 +36,10 @@ Result<> SimulatedPolicy::compute_chunks(std::span<const PolicyInput> inputs,
   const auto start_time = std::chrono::steady_clock::now();
   std::unique_lock lock(mutex_);
   const Duration delay = draw_batch_delay(config_, inputs.size(), random_);
+  const Duration refresh_delay = draw_refresh_delay(config_, count_refreshes(inputs), random_);
   lock.unlock();
-  batch_ = simulate_batch(inputs, chunks, delay);
+  batch_ = simulate_batch(inputs, chunks, delay + refresh_delay);
+  caches_.use_caches(inputs, chunks, refresh_delay);
   if (!batch_.failing_robots.empty()) {
     append_failure_log(batch_);
   }

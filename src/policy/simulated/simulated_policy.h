@@ -6,6 +6,7 @@
 
 #include "config/cluster_config.h"
 #include "policy/simulated/simulated_batch.h"
+#include "policy/simulated/simulated_caches.h"
 #include "support/common/random.h"
 
 namespace fleetbrain {
@@ -33,6 +34,7 @@ class SimulatedPolicy final : public Policy {
   Result<> wait_until(std::chrono::steady_clock::time_point end_time);
 
   SimulatedBatch batch_;  // The newest.
+  SimulatedCaches caches_;
   std::mutex mutex_;
   std::condition_variable cancelled_;
   SimulatedPolicyConfig config_;

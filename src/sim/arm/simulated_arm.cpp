@@ -75,8 +75,9 @@ SimulatedArm::SimulatedArm(const ArmContext& context, std::uint32_t robot,
 void SimulatedArm::power_on(Duration now, std::string_view journal, const RobotClock& clock) {
   CHECK(!core_);
   clock_ = clock;
-  if (context_.scenario.policy.state_bytes > 0) {
-    state_monitor_ = std::make_unique<StateMonitor>();
+  if (const PolicySettings& policy = get_pool_policy(context_.scenario, location_.pool);
+      policy.state_bytes > 0) {
+    state_monitor_ = std::make_unique<StateMonitor>(policy.cache);
   }
   core_.emplace(options_, credentials_, journal, context_.secure_random,
                 static_cast<RobotEnvironment&>(*this));
@@ -236,7 +237,8 @@ Result<> SimulatedArm::capture_observation(
   if (state_monitor_) {
     proto::Tensor& state_bytes = *tensors.Add();
     state_bytes.mutable_name()->assign(kStateBytesTensorName);
-    state_bytes.set_data(std::to_string(context_.scenario.policy.state_bytes));
+    state_bytes.set_data(
+        std::to_string(get_pool_policy(context_.scenario, location_.pool).state_bytes));
   }
   if (const std::optional<InputEffect> input_effect = get_input_effect()) {
     proto::Tensor& effect = *tensors.Add();

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "policy/simulated/simulated_caches.h"
 #include "policy/simulated/simulated_state.h"
 
 namespace fleetbrain::sim {
@@ -37,6 +38,13 @@ std::optional<std::string> StateMonitor::check_tick(RobotTime now, const TickOut
   // A held chunk has no state, so only that of an attempt is certain to last.
   if (output.task != nullptr) {
     started_chunks_.push_back({now, output.sequence});
+  }
+  const double cache_age_s = output.find_output(kCacheAgeOutputName).value_or(0);
+  if (cache_age_s < 0) {
+    return report("was computed from the cache of another robot, attempt or scene");
+  }
+  if (cache_age_s > static_cast<float>(to_seconds(max_cache_age_))) {
+    return report(fmt::format("was computed from a cache that was {:.3f} s old", cache_age_s));
   }
   const double gap = output.find_output(kStateGapOutputName).value_or(-1);
   if (gap < 0) {

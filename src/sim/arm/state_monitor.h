@@ -5,12 +5,17 @@
 #include <string>
 
 #include "fleetbrain/robot_types.h"
+#include "sim/scenario/scenario.h"
 
 namespace fleetbrain::sim {
 
-// Checks one boot's outputs, and the states that they describe; see simulated_state.h.
+// Checks one boot's outputs, and the states and caches that they describe; see simulated_state.h.
 class StateMonitor {
  public:
+  explicit StateMonitor(const std::optional<CacheConfig>& cache)
+      : max_cache_age_(cache && cache->refresh_rate_hz > 0 ? cache->get_max_age()
+                                                           : Duration::max()) {}
+
   // Returns the description of a violation, at most once for each chunk.
   std::optional<std::string> check_tick(RobotTime now, const TickOutput& output);
   // The robot may discard its state after the policy has refused its input.
@@ -22,6 +27,7 @@ class StateMonitor {
     PlanSequence sequence;
   };
 
+  Duration max_cache_age_;
   std::deque<StartedChunk> started_chunks_;  // Of the open attempt.
   float attempt_token_ = 0;
   PlanSequence checked_sequence_;

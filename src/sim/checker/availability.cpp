@@ -66,10 +66,10 @@ double get_timely_capacity_hz(const Scenario& scenario, std::uint32_t zone, doub
     return get_brain_capacity_hz(scenario, zone) / slow_factor;
   }
   const std::uint32_t worker_count = get_worker_count(scenario, zone);
-  const SimulatedPolicyConfig& delay = scenario.policy.delay;
   double capacity_hz = 0;
   for (std::uint32_t size = scenario.policy.max_batch; size > 0; --size) {
-    const Duration batch_time = scale_duration(delay.get_mean_batch_time(size), slow_factor);
+    const Duration batch_time = scale_duration(
+        scenario.policy.get_mean_batch_time(size, scenario.control.min_rate_hz), slow_factor);
     const Duration wait_time = size > 1 ? batch_time / worker_count : Duration{};
     if (wait_time + batch_time <= scenario.control.horizon / 2) {
       capacity_hz = std::max(capacity_hz,

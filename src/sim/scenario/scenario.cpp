@@ -53,7 +53,8 @@ double get_brain_capacity_hz(const Scenario& scenario, std::uint32_t zone) {
   double capacity_hz = 0;
   for (std::uint32_t size = 1; size <= max_size; ++size) {
     // The lower bound keeps the capacity of an instant policy finite.
-    const Duration batch_time = std::max<Duration>(policy.delay.get_mean_batch_time(size), 1us);
+    const Duration batch_time =
+        std::max<Duration>(policy.get_mean_batch_time(size, scenario.control.min_rate_hz), 1us);
     capacity_hz =
         std::max(capacity_hz, get_worker_count(scenario, zone) * size / to_seconds(batch_time));
   }

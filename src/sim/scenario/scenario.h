@@ -58,6 +58,13 @@ struct PolicySettings {
   std::uint32_t max_batch = 8;
   IdleMode idle_mode = IdleMode::kRun;
   std::uint32_t state_bytes = 0;
+  std::optional<CacheConfig> cache{};
+
+  // Of a batch whose robots send at `rate_hz`, with the refreshes that this implies.
+  [[nodiscard]] Duration get_mean_batch_time(std::uint32_t size, double rate_hz) const {
+    const double fraction = cache ? std::min(cache->refresh_rate_hz / rate_hz, 1.0) : 0;
+    return delay.get_mean_batch_time(size) + delay.get_mean_refresh_time(fraction * size);
+  }
 };
 
 enum class Codec : std::uint8_t { kJpeg, kVideo };

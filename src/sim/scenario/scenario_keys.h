@@ -100,6 +100,9 @@ void visit_keys(Keys& keys, PolicySettings& policy) {
   keys.visit_number("stall_ms", policy.delay.stall, 0, 60'000);
   keys.visit_keyword("idle", policy.idle_mode, kIdleModeNames);
   keys.visit_number("state_bytes", policy.state_bytes, 0, kMaxPolicyStateBytes);
+  keys.visit_cache(policy);
+  keys.visit_number("refresh_base_ms", policy.delay.refresh_base, 0, 60'000);
+  keys.visit_number("refresh_per_robot_ms", policy.delay.refresh_per_robot, 0, 60'000);
 }
 
 template <typename Keys>

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "config/batch_time_table.h"
+#include "config/cache_settings.h"
 #include "config/horizon_check.h"
 #include "sim/scenario/fault_target.h"
 #include "sim/scenario/report_metrics.h"
@@ -54,6 +55,9 @@ class KeyReader {
   }
   void visit_batch_times(PolicySettings& policy) {
     policy.delay.batch_times = read_batch_times(table_, policy.max_batch);
+  }
+  void visit_cache(PolicySettings& policy) {
+    policy.cache = read_cache_config(table_, policy.max_batch);
   }
   void visit_seed(std::string_view key, std::uint64_t& value) {
     value = table_.get_integer(key, value, 0, std::numeric_limits<std::int64_t>::max());

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "config/batch_time_table.h"
+#include "config/cache_settings.h"
 #include "sim/scenario/fault_target.h"
 #include "sim/scenario/scenario_file.h"
 #include "sim/scenario/scenario_keys.h"
@@ -31,6 +32,7 @@ class KeyWriter {
   void visit_batch_times(const PolicySettings& policy) {
     output_ += render_batch_times(policy.delay.batch_times);
   }
+  void visit_cache(const PolicySettings& policy) { output_ += render_cache_config(policy.cache); }
   void visit_seed(std::string_view key, std::uint64_t value) { append_line(key, value); }
   void visit_string(std::string_view key, std::string_view value) {
     append_line(key, quote_toml_string(value));

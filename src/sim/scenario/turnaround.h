@@ -10,13 +10,17 @@ namespace fleetbrain::sim {
 // A round trip, decoding, the wait for a worker, and a batch, each at a high quantile.
 inline Duration estimate_turnaround(const Scenario& scenario) {
   const SimulatedPolicyConfig& delay = scenario.policy.delay;
-  const Duration batch_time = scale_duration(delay.get_mean_batch_time(scenario.policy.max_batch),
-                                             std::exp(2 * delay.jitter_sigma));
+  const Duration batch_time =
+      scale_duration(delay.get_mean_batch_time(scenario.policy.max_batch) +
+                         delay.get_mean_refresh_time(scenario.policy.max_batch),
+                     std::exp(2 * delay.jitter_sigma));
   Duration turnaround{};
   const auto include_zone = [&](Duration wan_delay, std::uint32_t zone) {
     turnaround =
-        std::max(turnaround, 2 * (wan_delay + scenario.wifi.base_delay + 3 * scenario.wifi.jitter) +
-                                 batch_time / get_worker_count(scenario, zone) + batch_time);
+        std::max(turnaround,
+                 2 * (wan_delay + scenario.wifi.base_delay + 3 * scenario.wifi.jitter) +
+                     batch_time / (scenario.policy.cache ? 1 : get_worker_count(scenario, zone)) +
+                     batch_time);
   };
   for (const SiteSettings& site : scenario.sites) {
     include_zone(site.wan_delay, site.home_zone);

@@ -64,6 +64,7 @@ void BrainShard::start_process(Duration now, std::uint32_t start_count, const Br
   const std::size_t worker_count = config->find_brain(brain_id)->worker_count;
   worker_results_.resize(worker_count, std::vector<PolicyChunk>{});
   worker_batches_.resize(worker_count);
+  worker_caches_.assign(worker_count, {});
   effect_delays_.resize(worker_count);
   completion_times_.resize(worker_count, Duration::max());
   failure_indices_.resize(worker_count);
@@ -146,9 +147,12 @@ void BrainShard::send_datagram(const Endpoint& destination, std::string_view pac
 void BrainShard::start_batch(std::size_t worker_index, std::vector<PolicyInput> inputs) {
   std::vector<PolicyChunk>& chunks = *worker_results_[worker_index];
   chunks.resize(inputs.size());
-  const Duration delay = draw_batch_delay(batch_delay_, inputs.size(), random_);
+  const Duration refresh_delay = draw_refresh_delay(batch_delay_, count_refreshes(inputs), random_);
+  const Duration delay = refresh_delay + draw_batch_delay(batch_delay_, inputs.size(), random_);
   const SimulatedBatch& batch = worker_batches_[worker_index] =
       simulate_batch(inputs, chunks, delay);
+  worker_caches_[worker_index].use_caches(inputs, chunks,
+                                          scale_duration(refresh_delay, batch_time_factor_));
   effect_delays_[worker_index] = batch.duration - delay;
   if (!batch.failing_robots.empty()) {
     failure_indices_[worker_index] = worker_failures_.size();

@@ -6,6 +6,7 @@
 
 #include "brain/brain_core.h"
 #include "policy/simulated/simulated_batch.h"
+#include "policy/simulated/simulated_caches.h"
 #include "sim/history/events.h"
 #include "sim/virtual/packet_thread.h"
 #include "sim/virtual/virtual_context.h"
@@ -81,6 +82,7 @@ class BrainShard final : private BrainEnvironment, private DatagramSink {
   std::optional<PacketThread> packet_thread_;  // With core_.
   std::vector<Result<std::vector<PolicyChunk>>> worker_results_;
   std::vector<SimulatedBatch> worker_batches_;
+  std::vector<SimulatedCaches> worker_caches_;
   std::vector<DecodingJob> decoding_jobs_;  // By decoder.
   std::vector<PictureEvent> picture_events_;
   std::vector<Duration> effect_delays_;  // Of those batches. No batch time factor applies to them.

@@ -28,6 +28,7 @@ ClusterConfig make_cluster_config(const Scenario& scenario) {
     config.control = static_cast<const ControlConfig&>(get_pool_control(scenario, pool));
     config.policy = {policy.max_batch, rename_joints(scenario, pool, toy_arm::get_joints()),
                      policy.delay, policy.idle_mode};
+    config.policy.cache = policy.cache;
   }
   config.select_pool("");
   const std::vector<BrainLocation> locations = list_initial_brains(scenario);

@@ -62,6 +62,7 @@ class PlacementTest : public testing::Test {
       report.set_capacity_hz(capacity_hz);
       report.set_can_serve(true);
       report.set_min_rate_hz(5);
+      report.set_keeps_caches(keeps_caches);
       report.set_joint_fingerprint(brain_id.value < mismatched_brain_count ? 2 : 1);
       report.set_site_robot_count(count_robots(brain_id));
       report.set_site_demand_hz(robot_demand_hz * static_cast<float>(count_robots(brain_id)) +
@@ -92,7 +93,7 @@ class PlacementTest : public testing::Test {
       if (step % 100 == 0) {
         send_reports();
       }
-      sync_robot(step % 400);
+      sync_robot(step % 400, {.has_attempt = has_attempts});
     }
   }
 
@@ -126,6 +127,8 @@ class PlacementTest : public testing::Test {
   std::vector<RobotBrains> robots{400};
   int move_count = 0;
   bool accepts_moves = true;
+  bool keeps_caches = false;
+  bool has_attempts = false;
 };
 
 TEST_F(PlacementTest, RobotsLeaveAndAvoidBrainsWithOtherJoints) {
@@ -158,6 +161,16 @@ TEST_F(PlacementTest, PlacesEvenlyAndStaysStill) {
   for (const auto& [brain_id, capacity_hz] : capacities) {
     EXPECT_EQ(count_robots(brain_id), 20);
   }
+}
+
+TEST_F(PlacementTest, RobotWithACacheMovesOnlyBetweenAttempts) {
+  keeps_caches = has_attempts = true;
+  capacities[BrainId{1}] = 120;
+  run_for(20s);
+  EXPECT_EQ(move_count, 0);
+  has_attempts = false;
+  run_for(20s);
+  EXPECT_LT(count_robots(BrainId{1}), 15);
 }
 
 TEST_F(PlacementTest, SpreadsStandbysOverOtherRacks) {
