@@ -74,6 +74,11 @@ Result<> run_brain_list(const GlobalOptions& options) {
 }
 
 Result<> run_set_draining(const GlobalOptions& options, BrainId brain_id, bool is_draining) {
+  if (brain_id.value > kMaxListedId) {
+    return Error{fmt::format(
+        "id={} is that of a joined brain, whose API the file does not list; SIGTERM drains it",
+        brain_id.value)};
+  }
   const auto config = load_config(options);
   RETURN_IF_ERROR(config);
   const auto brain = find_brain(*config, brain_id);

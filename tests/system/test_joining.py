@@ -138,6 +138,8 @@ def test_commands_include_joined_brains(
     assert (joined["joined"], joined["zone"], joined["version"]) == (
         True, "cloud", listed["version"])
     assert not listed["joined"]
+    assert "SIGTERM drains it" in cluster.run_command(
+        "brain", "drain", joined["id"], expected_status=1).stderr
 
     cluster.edit_config("\nrate_hz = 10 ", "\nrate_hz = 9 ")
     assert "Reloaded 4 of 4 brains" in cluster.run_command("config", "reload").stdout

@@ -26,6 +26,18 @@ A slope counts only if the demand has risen from each of four windows to the nex
 | Windows of 4 s, a lead of 35 s, load 0.85 | 59.6, 9.54 | The forecast swung between 2,600 and 4,000 Hz for a demand of 1,700 |
 | A measured lead, load 0.87 | 61.6, 9.16 | Queued tasks counted as a trend, and asked for 72 brains. The lead fell to 6 s, because brains of earlier requests arrived |
 | Windows of 8 s, and 4 s only in a shortage; a lead that falls slowly | 52.9, 9.43 | The start of the fleet plus noise still passed as a trend |
-| Each rise must exceed the Poisson noise; the queue is added after the trend | 51.8, 9.50 | Chosen |
+| Each rise must exceed the Poisson noise; the queue is added after the trend | 51.8, 9.50 | See below |
 
 The second and third rows are with 256-byte observations.
+
+That version still paid for noise in `edge_cloud`, whose demand is constant. The table replays the demand samples of seed 2 through each rule, and gives the
+largest false request, in brains beside a true one of 23. The autoscaler keeps such a peak for about a minute.
+
+| Rule | 25 s after the start | Later, in a shortage |
+|---|---|---|
+| The mean of three rises, each above 0.3 standard deviations | 7.5 | 5.2 |
+| Their median | 4.7 | 5.6 |
+| The median, each above 0.7 | 3.7 | 4.4, once |
+
+The first peak came from an oldest window with one sample in it, so a trend now needs half of that window. All three changes lowered the run from 464 workers to 423, and
+its rate from 8.87 to 8.83 Hz: the false brains had served as a reserve. The load for which brains are desired then went from 0.84 to 0.82.

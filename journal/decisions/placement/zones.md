@@ -46,8 +46,22 @@ the moves into it.
 
 The first two `daily_ramp` figures are with 256-byte observations, and each step also changed the [forecast](autoscaling.md).
 
-At 30% loss few robots fail over, and the rest fall back now and then. A leader therefore counts each zone's late load reports. More than one for
-each brain within 3 s is a lasting loss, unless the home zone's are late too, and the robots leave. [The measurements](../../measurements/zones.md) have its gain.
+## Evacuation
+
+At 30% loss few robots fail over, and the rest fall back now and then. Behind a filter for large packets, a held robot notices nothing until it gets a task.
+Both need the leader. The figures are the fallback of working arms during each fault, in single runs of seed 2 of `edge_cloud`. The target allows 8.4 s for the whole run.
+
+| Version | 30% loss | Large packets dropped | Finding |
+|---|---|---|---|
+| Evacuate once more reports are late within 3 s than the zone has brains. JPEG frames of 6 kB | 3.7 s | 6.7 s | 63 of 74 stops behind the filter were of arms that got a task after it began |
+| Also evacuate on the robots' path faults. Video | 20.0 s | 2.2 s | Video suffers far more from loss. The robots left after 2-3 s, with margins and pacing that had adapted to the lossy path, and fell back again at home. Refused robots were sent back into the zone |
+| A CUSUM test of late reports; the zone's brains request the moves; no urgent move into the zone | 4.3 s | 3.1 s | Chosen. The six leaders decided after 0.5-1.1 s. The three changes were not measured apart |
+
+- Move advice comes with the reply to a sync, which crosses the lossy link four times and is sent once a second. A chunk crosses it once, ten times a second and with copies.
+- The CUSUM test also fires on one interruption of 0.1-0.75 s, if the zone has four brains or more. That costs moves and some rate for a few seconds, and no fallback.
+  Reports after a longer one do not count, so that robots return at once after an outage.
+- Not built: counting lost requests on the brain. It would need a comparison with the home zone to exclude Wi-Fi loss, and would arrive over the same TCP connections.
+- What remains behind the filter is mostly arms whose scene changes in the 0.4 s that they need to find the fault.
 
 ## Joining
 
@@ -58,7 +72,20 @@ each brain within 3 s is a lasting loss, unless the home zone's are late too, an
 | An announcement in each load report | Chosen. A new leader learns the brains within one report interval, and a 0.4.0 leader ignores them |
 
 An id is random, from 2^31 values. A fence compares epochs and never ids, so a repeated id or address cannot confuse it; at worst a
-grant is refused, and the robot fails over. Two live brains with one id are not told of it: the leader keeps the first.
+grant is refused, and the robot fails over. A leader keeps the first of two live brains with one id. Its replies go to that one, so it tells
+the second by a query to the announced address, after 2 s of refusals. The first version counted the refusals by id alone, and so also stopped the first brain's successor.
+
+A restarted brain with a chosen id would honour its predecessor's grants to revoked robots, because it stores no revocations.
+
+| Option | Verdict |
+|---|---|
+| Reject a site's robots until its leader has sent the list | Built, and removed. It stopped robots while the leader was cut off, which violated P4 in 1 of 300 fuzzer seeds |
+| Send the revocations with the cluster's description | Not built. A listed brain knows only those of its own sites |
+| Store them, as a listed brain does | Not built. The id can come back on another machine |
+| Allow `--id` only with the simulated policy | Chosen. Only `fleetsim` needs to choose ids, and a new id has no grants |
+
+The CLI reads joined brains from the leaders, because their API may be on a loopback address. Each announces the digests of its files. Checking that
+showed two false alerts: a joined brain reported its own file's digest, and 0 free bytes.
 
 A joined brain reports to six sites, by weighted rendezvous hashing. That bounds its messages, but could leave a site short beside an
 idle brain, so a brain under half load offers itself to one further site every 500 ms. The offer is a request of its own, because a
@@ -66,3 +93,8 @@ idle brain, so a brain under half load offers itself to one further site every 5
 
 The configuration comes from a listed brain's peer port, not from its API: that needs only `cluster.key`, and no token or certificate.
 The tokens come with it, or a revoked token would stay valid on every joined brain.
+
+## Sizing
+
+`fleetsim size` bisects one zone at a time: the home zones beside an ample cloud, and then the cloud. A joint search would need a price for each zone, and many more runs.
+For `scenarios/sizing/edge_and_cloud.toml` it finds 3 brains at the edge and 5 in the region, in 8 runs.
