@@ -3,6 +3,7 @@
 include(CMakeFindDependencyMacro)
 find_dependency(Threads)
 find_dependency(Protobuf)
+find_dependency(ZLIB)
 find_dependency(PkgConfig)
 pkg_check_modules(sodium QUIET IMPORTED_TARGET libsodium)
 pkg_check_modules(turbojpeg QUIET IMPORTED_TARGET libturbojpeg)

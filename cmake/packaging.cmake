@@ -49,11 +49,11 @@ set(CPACK_DEBIAN_SDK_PACKAGE_NAME libfleetbrain-robot-dev)
 set(CPACK_DEBIAN_SDK_DESCRIPTION "The C++ runtime for a robot's control loop.")
 set(CPACK_DEBIAN_SDK_PACKAGE_SECTION libdevel)
 set(CPACK_DEBIAN_SDK_PACKAGE_DEPENDS
-    "libprotobuf-dev, libsodium-dev, libturbojpeg0-dev, libvpx-dev, pkg-config")
+    "libprotobuf-dev, libsodium-dev, libturbojpeg0-dev, libvpx-dev, pkg-config, zlib1g-dev")
 
 set(CPACK_DEBIAN_PYTHON_PACKAGE_NAME python3-fleetbrain)
 set(CPACK_DEBIAN_PYTHON_DESCRIPTION "The API client, policy workers and robot bindings for Python.")
 set(CPACK_DEBIAN_PYTHON_PACKAGE_SECTION python)
-set(CPACK_DEBIAN_PYTHON_PACKAGE_DEPENDS "python3, python3-numpy")
+set(CPACK_DEBIAN_PYTHON_PACKAGE_DEPENDS "python3, python3-numpy, python3-protobuf")
 
 include(CPack)

@@ -41,8 +41,8 @@ class CmakeBuild(build_ext):  # type: ignore[misc]
         except (OSError, subprocess.CalledProcessError) as error:
             message = ("fleetbrain.robot was not built. On Linux, install g++, cmake, make, "
                        "pkg-config, protobuf-compiler, libprotobuf-dev, libsodium-dev, "
-                       "libturbojpeg0-dev, libvpx-dev and python3-dev, and reinstall the package. "
-                       "The build failed with:\n" +
+                       "libturbojpeg0-dev, libvpx-dev, zlib1g-dev and python3-dev, and reinstall "
+                       "the package. The build failed with:\n" +
                        getattr(error, "output", str(error))[-MAX_LOG_CHARACTERS:])
             print(message, file=sys.stderr)
             module_path.with_name("robot.py").write_text(f"raise ImportError({message!r})\n")

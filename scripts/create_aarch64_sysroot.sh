@@ -4,7 +4,7 @@
 set -euo pipefail
 sysroot=$(realpath "$(dirname "$0")/..")/build/aarch64_sysroot
 packages=(libprotobuf-dev libprotobuf-lite32 libprotobuf32 libsodium-dev libsodium23
-  libturbojpeg0-dev libturbojpeg0 libvpx-dev libvpx7 libgtest-dev libgmock-dev)
+  libturbojpeg0-dev libturbojpeg0 libvpx-dev libvpx7 zlib1g-dev libgtest-dev libgmock-dev)
 [[ ! -f $sysroot/packages.txt || $(<"$sysroot/packages.txt") != "${packages[*]}" ]] || exit 0
 
 work_directory=$(mktemp -d)

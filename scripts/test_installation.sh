@@ -37,7 +37,7 @@ export PATH=$prefix/bin:$PATH
 fleetbrain init cluster
 fleetbrain config check --config cluster/fleetbrain.toml
 PYTHONPATH=$prefix/lib/python3/dist-packages /usr/bin/python3 -c \
-  'import fleetbrain.client, fleetbrain.policy, fleetbrain.robot'
+  'import fleetbrain.client, fleetbrain.policy, fleetbrain.recording, fleetbrain.robot'
 cp -r "$checkout/examples/control_loop" example
 cmake -S example -B example/build -G Ninja -DCMAKE_PREFIX_PATH="$prefix" >/dev/null
 cmake --build example/build

@@ -28,7 +28,7 @@ from robot_link import read_uplink_bytes, start_link  # noqa: E402
 PYTHON_DIRECTORY = str(BINARY_DIRECTORY.parent / "python")
 sys.path[:0] = [PYTHON_DIRECTORY, str(SOURCE_DIRECTORY / "examples/toy_arm")]
 from fleetbrain.robot import (  # noqa: E402
-    ActivityMode, CommandSource, RobotRuntime, VideoOptions)
+    ActivityMode, CommandSource, JpegOptions, RobotRuntime, VideoOptions)
 from toy_arm import JOINTS, ToyArm  # noqa: E402
 
 CAMERA_RATE_HZ = 30
@@ -143,7 +143,7 @@ def measure_codec(arguments: argparse.Namespace, frames: Frames, noisy_frames: F
         file.write(f"\n[policy.python]\ncommand = {json.dumps(command)}\n")
     cluster.bootstrap_brains()
     names = [f"camera_{camera}" for camera in range(frames.shape[1])]
-    options = VideoOptions(names, min_quality=quality, max_quality=quality)
+    qualities = {"min_quality": quality, "max_quality": quality}
     with start_link(cluster, arguments.round_trip_ms / 1000, arguments.loss) as link:
         try:
             for brain_id in range(cluster.brain_count):
@@ -151,8 +151,9 @@ def measure_codec(arguments: argparse.Namespace, frames: Frames, noisy_frames: F
             cluster.wait_until_ready()
             cluster.run_command("robot", "enroll", "north", 0, "--output-directory", directory)
             with RobotRuntime(JOINTS, directory / "north-0.toml", directory / "journal",
-                              jpeg=options if codec == "jpeg" else None,
-                              video=options if codec == "video" else None) as runtime:
+                              jpeg=JpegOptions(names, **qualities) if codec == "jpeg" else None,
+                              video=VideoOptions(names, **qualities) if codec == "video" else None
+                              ) as runtime:
                 arm = ClipArm(runtime, noisy_frames)
                 while runtime.get_status().counters.accepted_chunk_count < WARM_UP_CHUNK_COUNT:
                     arm.run_tick()

@@ -33,6 +33,7 @@ struct RuntimeOptions {
   // By default no image is compressed. At most one of the two may name tensors.
   JpegOptions jpeg;
   VideoOptions video{};
+  RecordingOptions recording{};
 };
 
 // Connects one arm's control loop to a fleetbrain cluster. The network and the disk are served by
@@ -86,6 +87,9 @@ class RobotRuntime {
   void set_accepting_tasks(bool is_accepting) noexcept;
   // Overrides the activity that the robot reports, until a call with ActivityMode::kAutomatic.
   void set_activity_mode(ActivityMode mode) noexcept;
+  // Writes the last RecordingOptions::duration and the next second to a file, which then appears in
+  // RobotStatus::recording. Returns false if recording is off.
+  bool save_recording() noexcept;
 
   // Any thread but the tick thread, because it locks and allocates.
   [[nodiscard]] RobotStatus get_status() const;

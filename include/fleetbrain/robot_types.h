@@ -11,6 +11,7 @@
 #include "fleetbrain/outcome_details.h"
 #include "fleetbrain/pick_state.h"
 #include "fleetbrain/policy_outputs.h"
+#include "fleetbrain/recording.h"
 #include "fleetbrain/result.h"
 #include "fleetbrain/time.h"
 
@@ -197,6 +198,7 @@ struct RobotStatus {
   // A write has failed, or has been blocked for 1 s. The robot accepts no task until one succeeds.
   bool has_journal_failed = false;
   RobotCounters counters;
+  RecordingStatus recording{};
 };
 
 }  // namespace fleetbrain

@@ -20,6 +20,19 @@ Duration convert_seconds(double seconds, const char* name) {
   return from_seconds(seconds);
 }
 
+// Python needs a type of its own, so that each keyword refuses the other's options.
+struct PythonVideoOptions : VideoOptions {};
+
+template <typename Options>
+void bind_image_options(py::module_& module, const char* name) {
+  py::class_<Options>(module, name)
+      .def(py::init([](std::vector<std::string> tensor_names, int min_quality, int max_quality) {
+             return Options{JpegOptions{std::move(tensor_names), min_quality, max_quality}};
+           }),
+           "tensor_names"_a, py::kw_only(), "min_quality"_a = Options{}.min_quality,
+           "max_quality"_a = Options{}.max_quality);
+}
+
 void bind_enumerations(py::module_& module) {
   py::enum_<JointType>(module, "JointType")
       .value("REVOLUTE", JointType::kRevolute)
@@ -116,11 +129,8 @@ void bind_values(py::module_& module) {
       .def_readonly("max_jerk", &JointSpecification::max_jerk)
       .def_readonly("max_following_error", &JointSpecification::max_following_error)
       .def_readonly("grip_sensor", &JointSpecification::grip_sensor);
-  py::class_<JpegOptions>(module, "JpegOptions")
-      .def(py::init<std::vector<std::string>, int, int>(), "tensor_names"_a, py::kw_only(),
-           "min_quality"_a = JpegOptions{}.min_quality,
-           "max_quality"_a = JpegOptions{}.max_quality);
-  module.attr("VideoOptions") = module.attr("JpegOptions");
+  bind_image_options<JpegOptions>(module, "JpegOptions");
+  bind_image_options<PythonVideoOptions>(module, "VideoOptions");
   py::class_<RobotTask>(module, "Task")
       .def_readonly("id", &RobotTask::id)
       .def_readonly("attempt", &RobotTask::attempt)
@@ -177,6 +187,7 @@ void bind_status(py::module_& module) {
       .def_readonly("fallback_tick_count", &RobotStatus::fallback_tick_count)
       .def_readonly("unsaved_outcome_count", &RobotStatus::unsaved_outcome_count)
       .def_readonly("has_journal_failed", &RobotStatus::has_journal_failed)
+      .def_readonly("recording", &RobotStatus::recording)
       .def_readonly("counters", &RobotStatus::counters);
 }
 
@@ -185,8 +196,9 @@ std::unique_ptr<PythonRuntime> create_runtime(
     std::filesystem::path journal_path, double tick_period_s, double rate_hz, double horizon_s,
     std::string access_point, py::object fallback, double min_approach_opening, int dscp,
     std::size_t observation_bytes, std::optional<std::size_t> min_observation_bytes,
-    std::optional<JpegOptions> jpeg, std::optional<VideoOptions> video,
-    std::vector<std::string> labels, bool grippers_share_item) {
+    std::optional<JpegOptions> jpeg, std::optional<PythonVideoOptions> video,
+    std::optional<RecordingOptions> recording, std::vector<std::string> labels,
+    bool grippers_share_item) {
   return std::make_unique<PythonRuntime>(
       RobotOptions{std::move(joints), convert_seconds(tick_period_s, "tick_period_s"), rate_hz,
                    convert_seconds(horizon_s, "horizon_s"), std::move(access_point),
@@ -196,7 +208,8 @@ std::unique_ptr<PythonRuntime> create_runtime(
                      .journal_path = std::move(journal_path),
                      .dscp = dscp,
                      .jpeg = std::move(jpeg).value_or(JpegOptions{}),
-                     .video = std::move(video).value_or(VideoOptions{})},
+                     .video = std::move(video).value_or(PythonVideoOptions{}),
+                     .recording = std::move(recording).value_or(RecordingOptions{})},
       std::move(fallback));
 }
 
@@ -273,6 +286,36 @@ void enable_garbage_collection(PyHeapTypeObject* heap_type) {
   };
 }
 
+void bind_recording(py::module_& module) {
+  const RecordingOptions defaults;
+  py::class_<RecordingOptions>(module, "RecordingOptions")
+      .def(py::init([](std::filesystem::path directory, double duration_s, bool records_picks,
+                       std::size_t max_buffer_bytes, std::uint64_t max_directory_bytes,
+                       std::uint64_t min_free_bytes) {
+             return RecordingOptions{
+                 std::move(directory), convert_seconds(duration_s, "duration_s"),
+                 records_picks,        max_buffer_bytes,
+                 max_directory_bytes,  min_free_bytes};
+           }),
+           "directory"_a, py::kw_only(), "duration_s"_a = to_seconds(defaults.duration),
+           "records_picks"_a = false, "max_buffer_bytes"_a = defaults.max_buffer_bytes,
+           "max_directory_bytes"_a = defaults.max_directory_bytes,
+           "min_free_bytes"_a = defaults.min_free_bytes);
+  py::class_<RecordingStatus>(module, "RecordingStatus")
+      .def_readonly("written_file_count", &RecordingStatus::written_file_count)
+      .def_readonly("failed_file_count", &RecordingStatus::failed_file_count)
+      .def_readonly("deleted_file_count", &RecordingStatus::deleted_file_count)
+      .def_readonly("dropped_message_count", &RecordingStatus::dropped_message_count)
+      .def_property_readonly(
+          "newest_path",
+          [](const RecordingStatus& status) {
+            return status.newest_path.empty() ? std::nullopt : std::optional(status.newest_path);
+          })
+      .def_property_readonly("error", [](const RecordingStatus& status) {
+        return py::bytes(status.error).attr("decode")("utf-8", "replace");
+      });
+}
+
 void bind_runtime(py::module_& module) {
   constexpr auto kAnyThread = &PythonRuntime::get_open_runtime;
   const RobotOptions defaults;
@@ -287,8 +330,8 @@ void bind_runtime(py::module_& module) {
            "access_point"_a = "", "fallback"_a = py::none(),
            "min_approach_opening"_a = defaults.min_approach_opening, "dscp"_a = 0,
            "observation_bytes"_a = 0, "min_observation_bytes"_a = py::none(), "jpeg"_a = py::none(),
-           "video"_a = py::none(), "labels"_a = std::vector<std::string>(),
-           "grippers_share_item"_a = false)
+           "video"_a = py::none(), "recording"_a = py::none(),
+           "labels"_a = std::vector<std::string>(), "grippers_share_item"_a = false)
       .def("compute_command", &PythonRuntime::compute_command, "positions"_a, "velocities"_a,
            "tick_time_s"_a = py::none())
       .def("set_observation", &PythonRuntime::set_observation, "tensors"_a,
@@ -308,6 +351,7 @@ void bind_runtime(py::module_& module) {
            "is_accepting"_a)
       .def("set_activity_mode", forward_method(&RobotRuntime::set_activity_mode, kAnyThread),
            "mode"_a)
+      .def("save_recording", forward_method(&RobotRuntime::save_recording, kAnyThread))
       .def("get_status", [](PythonRuntime& self) { return self.get_open_runtime().get_status(); })
       .def("close", &PythonRuntime::close_runtime)
       .def("__enter__", [](py::object self) { return self; })
@@ -330,5 +374,6 @@ PYBIND11_MODULE(robot, module) {
   fleetbrain::bind_enumerations(module);
   fleetbrain::bind_values(module);
   fleetbrain::bind_status(module);
+  fleetbrain::bind_recording(module);
   fleetbrain::bind_runtime(module);
 }

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Mapping, Sequence
 from os import PathLike
+from pathlib import Path
 from typing import Any, ClassVar, Final, TypeAlias, overload
 
 import numpy as np
@@ -161,6 +162,16 @@ class Counters:
     loop_stall_count: Final[int]
 
 
+class RecordingStatus:
+    """`newest_path` is of a complete file. `error` is empty once a later file is complete."""
+    written_file_count: Final[int]
+    failed_file_count: Final[int]
+    deleted_file_count: Final[int]
+    dropped_message_count: Final[int]
+    newest_path: Final[Path | None]
+    error: Final[str]
+
+
 class Status:
     """`refusal` says why the arm has stopped, a request got no chunk, or the journal has failed."""
     state: Final[SessionState]
@@ -182,6 +193,7 @@ class Status:
     activity: Final[Activity]
     has_journal_failed: Final[bool]
     counters: Final[Counters]
+    recording: Final[RecordingStatus]
 
 
 class JpegOptions:
@@ -191,7 +203,19 @@ class JpegOptions:
                  max_quality: int = 90) -> None: ...
 
 
-VideoOptions = JpegOptions
+class VideoOptions:
+    """The same as video, which has about the error of that JPEG quality with fewer bytes."""
+
+    def __init__(self, tensor_names: Sequence[str], *, min_quality: int = 50,
+                 max_quality: int = 90) -> None: ...
+
+
+class RecordingOptions:
+    """Writes ticks, requests and chunks to MCAP files in `directory`. See docs/recording.md."""
+
+    def __init__(self, directory: str | PathLike[str], *, duration_s: float = 10,
+                 records_picks: bool = False, max_buffer_bytes: int = ...,
+                 max_directory_bytes: int = ..., min_free_bytes: int = ...) -> None: ...
 
 
 class RobotRuntime:
@@ -203,8 +227,8 @@ class RobotRuntime:
                  fallback: _Fallback | None = None, min_approach_opening: float = 0.5,
                  dscp: int = 0, observation_bytes: int = 0,
                  min_observation_bytes: int | None = None, jpeg: JpegOptions | None = None,
-                 video: VideoOptions | None = None, labels: Sequence[str] = (),
-                 grippers_share_item: bool = False) -> None:
+                 video: VideoOptions | None = None, recording: RecordingOptions | None = None,
+                 labels: Sequence[str] = (), grippers_share_item: bool = False) -> None:
         """Raises ValueError for an invalid option or file.
 
         `fallback` maps measured positions and velocities to target ones, on each tick without a
@@ -259,6 +283,7 @@ class RobotRuntime:
     def notify_scene_change(self) -> None: ...
     def set_accepting_tasks(self, is_accepting: bool) -> None: ...
     def set_activity_mode(self, mode: ActivityMode) -> None: ...
+    def save_recording(self) -> bool: ...
     def get_status(self) -> Status: ...
 
     def close(self) -> None:

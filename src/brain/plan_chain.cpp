@@ -111,6 +111,9 @@ void PlanChain::fill_input(Joints joints, const RequestContext& request, Duratio
       remaining_time > 0ns ? std::min<std::int64_t>(remaining_time / step_ + 1, kMaxWaypointCount)
                            : 0,
       input.previous_plan);
+  if (request.is_recorded) {
+    input_summary_ = summarize_input(input);
+  }
 }
 
 void PlanChain::plan_hold(const RequestContext& request, Trajectory& chunk) {
@@ -130,6 +133,7 @@ std::optional<ChunkStamp> PlanChain::stamp_chunk(BrainTime now, Joints joints,
   const RobotTime observation_time = request.observation_time;
   ChunkStamp stamp{
       links_.back().sequence, request.choose_delay(now, now), {}, request.horizon, is_hold_};
+  stamp.input_summary = input_summary_;
   Trajectory& fitted = sent_.trajectory;
   sent_.request.sequence = {};
   thread_local JointSample state(0);

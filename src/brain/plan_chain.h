@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "brain/input_summary.h"
 #include "brain/request_context.h"
 #include "fleetbrain/policy.h"
 #include "motion/motion_plan.h"
@@ -15,7 +16,8 @@ struct ChunkStamp {
   Duration trimmed_time{};  // The trajectory's offset at the start.
   Duration expiry_delay{};
   bool is_hold = false;
-  std::string error;  // Why the robot will refuse the chunk; empty for a valid one.
+  std::string error;             // Why the robot will refuse the chunk; empty for a valid one.
+  InputSummary input_summary{};  // Valid if the request is_recorded, unless is_hold.
 };
 
 // Why a robot would refuse `chunk` after `committed_motion`; empty if it is valid.
@@ -47,6 +49,8 @@ class PlanChain {
   // superseded request it changes nothing else.
   void fill_input(Joints joints, const RequestContext& request, Duration splice_delay,
                   PolicyInput& input);
+  // For a replay: the step at which the next fill_input samples the plan.
+  void set_step(Duration step) { step_ = step; }
   // In place of fill_input and the policy: the chunk that holds the plan's final position.
   void plan_hold(const RequestContext& request, Trajectory& chunk);
   // Chooses the start of a chunk that is sent at `now`, and appends the chunk to the plan. Returns
@@ -96,6 +100,7 @@ class PlanChain {
   RobotTime splice_time_;
   std::uint32_t motion_lag_us_ = 0;
   bool is_hold_ = false;
+  InputSummary input_summary_;
   SentChunk sent_;
   PlanSequence sent_sequence_;
 };

@@ -59,6 +59,8 @@ struct RequestContext {
   Duration queue_time{};
   Duration model_time{};
 
+  bool is_recorded = false;
+
   // The start delay of a chunk that is probably sent by `likely_time`, and almost certainly by
   // `safe_time`. Time beyond the coverage is fallback, so there only the likely case counts.
   [[nodiscard]] Duration choose_delay(BrainTime likely_time, BrainTime safe_time) const {

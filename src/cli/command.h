@@ -63,5 +63,6 @@ void add_feed_commands(CLI::App& app, const GlobalOptions& options);
 void add_group_commands(CLI::App& app, const GlobalOptions& options);
 void add_counts_command(CLI::App& app, const GlobalOptions& options);
 void add_audit_command(CLI::App& app, const GlobalOptions& options);
+void add_recording_commands(CLI::App& app, const GlobalOptions& options);
 
 }  // namespace fleetbrain

@@ -166,6 +166,21 @@ bool RobotCore::settle_attempt(PickOutcome outcome, const OutcomeDetails& detail
   return implementation_->executor.get_permit_gate().settle_attempt(outcome, details);
 }
 
+std::optional<PickOutcome> RobotCore::get_decided_outcome() const noexcept {
+  using enum AttemptProgress::Stage;
+  switch (implementation_->shared.attempt_progress.load(std::memory_order_relaxed).stage) {
+    case kPicked:
+      return PickOutcome::kPicked;
+    case kFailed:
+    case kPermitUnused:
+      return PickOutcome::kFailed;
+    case kUnknown:
+      return PickOutcome::kUnknown;
+    default:
+      return std::nullopt;
+  }
+}
+
 void RobotCore::return_unused_permit() noexcept {
   implementation_->executor.get_permit_gate().return_unused_permit();
 }

@@ -37,6 +37,8 @@ class RobotCore {
   bool use_permit(RobotTime now) noexcept;
   bool report_outcome(PickOutcome outcome, const OutcomeDetails& details = {}) noexcept;
   bool settle_attempt(PickOutcome outcome, const OutcomeDetails& details = {}) noexcept;
+  // After a successful call of those two: the outcome that the ledger gets, once it is decided.
+  [[nodiscard]] std::optional<PickOutcome> get_decided_outcome() const noexcept;
   // For an orderly shutdown: lets the ledger requeue a task whose gripper has not started to close.
   void return_unused_permit() noexcept;
 

@@ -9,6 +9,7 @@
 #include "robot/observation/observation_pipeline.h"
 #include "robot/picks/journal_file.h"
 #include "robot/platform/robot_socket.h"
+#include "robot/recording/recorder.h"
 #include "robot/robot_core.h"
 #include "robot/seed_refresher.h"
 #include "support/common/check.h"
@@ -49,6 +50,11 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
         journal_file_(std::move(journal_file)),
         socket_(std::move(socket)),
         seeds_(credentials),
+        recorder_(options_.recording.directory.empty()
+                      ? nullptr
+                      : std::make_unique<Recorder>(options_.recording, robot_options,
+                                                   credentials.identity.site_id,
+                                                   credentials.identity.robot_id)),
         core_(std::make_shared<const RobotOptions>(std::move(robot_options)), credentials,
               journal_file_.get_initial_content(), random_, *this, options_.fallback),
         status_(core_.get_session_status(read_robot_clock())) {}
@@ -59,6 +65,7 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
   Result<> start_threads() {
     RETURN_IF_ERROR(journal_thread_.start_thread());
     RETURN_IF_ERROR(observations_.start_threads());
+    RETURN_IF_ERROR(recorder_ != nullptr ? recorder_->start_threads() : Result<>());
     Result<std::thread> thread = create_thread([this] { run_session(); });
     RETURN_IF_ERROR(thread);
     session_thread_ = *std::move(thread);
@@ -88,6 +95,25 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
     return result;
   }
 
+  // nullptr if recording is off.
+  Recorder* get_recorder() const noexcept { return recorder_.get(); }
+  // Passes `is_accepted` through.
+  bool handle_report(bool is_accepted, const OutcomeDetails& details) const noexcept {
+    if (is_accepted && recorder_ != nullptr) {
+      recorder_->get_buffer().add_report(details.reason);
+      record_decided_outcome();
+    }
+    return wake_session(is_accepted);
+  }
+  // Requires a recorder.
+  void record_decided_outcome() const noexcept {
+    MessageBuffer& buffer = recorder_->get_buffer();
+    if (const std::optional<PickOutcome> outcome =
+            buffer.is_outcome_pending() ? core_.get_decided_outcome() : std::nullopt) {
+      buffer.add_outcome(*outcome);
+    }
+  }
+
   bool is_inherited() const noexcept { return !socket_.is_open(); }
 
   RobotStatus get_status() const {
@@ -96,8 +122,10 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
       return {.state = SessionState::kFenced,
               .refusal = "the runtime belongs to the parent process"};
     }
+    RecordingStatus recording = recorder_ != nullptr ? recorder_->get_status() : RecordingStatus{};
     const std::lock_guard lock(status_mutex_);
     RobotStatus status = status_;
+    status.recording = std::move(recording);
     core_.add_tick_status(status);
     return status;
   }
@@ -207,7 +235,33 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
     return validate_dscp(options_.dscp, observation_bytes);
   }
 
-  EncodedFrame take_frame() override { return observations_.take_frame(); }
+  EncodedFrame take_frame() override {
+    EncodedFrame frame = observations_.take_frame();
+    video_reference_ = frame.encoding.reference;
+    return frame;
+  }
+
+  bool is_recording() const override { return recorder_ != nullptr; }
+
+  void observe_uplink(RobotTime now, const Endpoint& /*destination*/,
+                      const proto::UplinkMessage& message) override {
+    if (recorder_ != nullptr) {
+      // At any other time the previews can belong to the encoder's thread.
+      const bool has_video = message.chunk_request().has_frame();
+      recorder_->get_buffer().add_uplink(
+          now, message,
+          has_video ? RequestVideo{video_reference_, observations_.get_previews()}
+                    : RequestVideo{});
+    }
+  }
+
+  void observe_downlink(RobotTime now, const Endpoint& /*source*/,
+                        const proto::DownlinkMessage& message) override {
+    if (recorder_ != nullptr) {
+      recorder_->get_buffer().add_downlink(now, message);
+    }
+  }
+
   SensorFrame get_oldest_frame() const override { return observations_.get_oldest_frame(); }
 
   CaptureTime get_capture_time(RobotTime observation_time) const override {
@@ -220,6 +274,8 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
   RobotSocket socket_;
   SeedRefresher seeds_;
   SecureRandom random_{generate_secret_key()};
+  std::unique_ptr<Recorder> recorder_;
+  SharedPicture video_reference_;  // Of the newest request.
   RobotCore core_;
   ObservationPipeline observations_{options_, [this] { socket_.interrupt_wait(); }};
   std::future<Result<>> journal_write_;
@@ -235,6 +291,7 @@ Result<std::unique_ptr<RobotRuntime>> RobotRuntime::start_runtime(RobotOptions r
                                                                   RuntimeOptions runtime_options) {
   RETURN_IF_ERROR(validate_robot_options(robot_options));
   RETURN_IF_ERROR(validate_image_options(runtime_options));
+  RETURN_IF_ERROR(prepare_recording_options(runtime_options.recording));
   const Result<RobotCredentials> credentials = read_credentials(runtime_options.credentials_path);
   RETURN_IF_ERROR(credentials);
   Result<JournalFile> journal_file = JournalFile::open_journal(runtime_options.journal_path);
@@ -277,7 +334,12 @@ TICK_CODE TickOutput RobotRuntime::compute_command(RobotTime now, const JointSta
                                                    Duration tick_time) noexcept {
   RobotCore& core = implementation_->get_core();
   core.prefetch_tick();
-  return core.compute_command(now, measured_state, tick_time);
+  const TickOutput output = core.compute_command(now, measured_state, tick_time);
+  if (Recorder* recorder = implementation_->get_recorder()) {
+    implementation_->record_decided_outcome();
+    recorder->get_buffer().add_tick(now, measured_state, output);
+  }
+  return output;
 }
 
 void RobotRuntime::reset_motion() noexcept { implementation_->get_core().reset_motion(); }
@@ -295,13 +357,13 @@ bool RobotRuntime::use_permit(RobotTime now) noexcept {
 }
 
 bool RobotRuntime::report_outcome(PickOutcome outcome, const OutcomeDetails& details) noexcept {
-  return implementation_->wake_session(
-      implementation_->get_core().report_outcome(outcome, details));
+  return implementation_->handle_report(
+      implementation_->get_core().report_outcome(outcome, details), details);
 }
 
 bool RobotRuntime::settle_attempt(PickOutcome outcome, const OutcomeDetails& details) noexcept {
-  return implementation_->wake_session(
-      implementation_->get_core().settle_attempt(outcome, details));
+  return implementation_->handle_report(
+      implementation_->get_core().settle_attempt(outcome, details), details);
 }
 
 void RobotRuntime::notify_scene_change() noexcept {
@@ -315,6 +377,14 @@ void RobotRuntime::set_accepting_tasks(bool is_accepting) noexcept {
 
 void RobotRuntime::set_activity_mode(ActivityMode mode) noexcept {
   implementation_->get_core().set_activity_mode(mode);
+}
+
+bool RobotRuntime::save_recording() noexcept {
+  Recorder* recorder = implementation_->get_recorder();
+  if (recorder != nullptr) {
+    recorder->request_recording();
+  }
+  return recorder != nullptr;
 }
 
 RobotStatus RobotRuntime::get_status() const { return implementation_->get_status(); }

@@ -124,6 +124,7 @@ void ScriptedCluster::run_tick() {
   }
   const std::size_t allocation_count = get_allocation_count();
   const TickOutput output = core_->compute_command(now_, {positions, velocities});
+  recorded_ticks_.add_tick(now_, {positions, velocities}, output);
   tick_allocation_count += get_allocation_count() - allocation_count;
   std::ranges::copy(output.command.positions, positions_.begin());
   std::ranges::copy(output.command.velocities, velocities_.begin());

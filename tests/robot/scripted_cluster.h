@@ -6,6 +6,7 @@
 
 #include "motion/motion_plan.h"
 #include "protocol/channel.h"
+#include "robot/recording/message_buffer.h"
 #include "robot/robot_core.h"
 
 namespace fleetbrain {
@@ -153,6 +154,8 @@ class ScriptedCluster final : private RobotEnvironment {
   Channel brain_channel_;
   bool has_write_failed_ = false;
   std::optional<RobotCore> core_;
+  // So that tick_allocation_count covers recording.
+  MessageBuffer recorded_ticks_{*options_, /*max_session_bytes=*/0};
   RobotTime now_{1h};
   RobotTime next_tick_time_ = now_;
   std::multimap<RobotTime, std::function<void()>> events_;

@@ -218,6 +218,13 @@ void ReplySender::transmit_chunk(BrainTime now, const RequestContext& request_co
   chunk.set_brain_id(state_.brain_id.value);
   state_.timings.fill_chunk(request_context, chunk);
   encode_trajectory(trajectory, *chunk.mutable_trajectory());
+  chunk.clear_input_summary();
+  if (request_context.is_recorded && !stamp.is_hold) {
+    const InputSummary& summary = stamp.input_summary;
+    chunk.mutable_input_summary()->set_delay_ns(summary.delay.count());
+    chunk.mutable_input_summary()->set_plan_step_ns(summary.plan_step.count());
+    chunk.mutable_input_summary()->set_content_hash(summary.content_hash);
+  }
   chunk.clear_outputs();
   chunk.clear_policy_state();
   if (const RobotEntry* robot = state_.robots.find_robot(request_context.robot_key)) {

@@ -8,6 +8,7 @@
 
 #include "protocol/attachments.h"
 #include "protocol/conversion.h"
+#include "protocol/quarantine.h"
 #include "support/common/check.h"
 
 namespace fleetbrain {
@@ -69,13 +70,35 @@ PickState decode_pick_state(const proto::TaskContext& task) {
   return static_cast<PickState>(task.pick_state());
 }
 
-}  // namespace
-
 StateSource decode_state_source(const proto::ChunkRequest& request) {
   if (!request.has_policy_state()) {
     return StateSource::kUnstated;
   }
   return request.policy_state().is_omitted() ? StateSource::kOwner : StateSource::kRequest;
+}
+
+}  // namespace
+
+RequestContext decode_context(const proto::ChunkRequest& request) {
+  const Duration min_delay{request.delay_ns()};
+  return {.sequence = PlanSequence{request.sequence()},
+          .epoch = Epoch{request.grant().epoch()},
+          .scene_version = request.scene_version(),
+          .task_hash = request.has_task() ? compute_task_hash(request.task().task_id()) : 0,
+          .plan_sequence = PlanSequence{request.sequence() - request.chunk_gap()},
+          .dropped_sequence = PlanSequence{request.has_dropped_chunk()
+                                               ? request.sequence() - request.dropped_chunk_gap()
+                                               : 0},
+          .motion_lag_us = static_cast<std::uint32_t>(request.motion_lag_us()),
+          .observation_time = RobotTime{Duration{request.observation_time_ns()}},
+          .min_delay = min_delay,
+          .max_delay = std::max(min_delay, Duration{request.max_delay_ns()}),
+          .horizon = Duration{request.horizon_ns()},
+          .coverage = Duration{request.coverage_ns()},
+          .state_source = decode_state_source(request),
+          .attempt = request.task().attempt(),
+          .model_version_hash = request.model_version_hash(),
+          .is_recorded = request.is_recorded()};
 }
 
 bool is_valid_clock_value(std::int64_t nanoseconds) {

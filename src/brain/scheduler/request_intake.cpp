@@ -14,48 +14,31 @@ constexpr std::uint32_t kMaxExtraReplyCount = 2;
 // Updates the mapping of the robot's clock, and converts the request's times with it.
 RequestContext make_request_context(BrainTime arrival_time, const Endpoint& source,
                                     RobotEntry& robot, const proto::ChunkRequest& request) {
-  const PlanSequence sequence{request.sequence()};
-  const RobotTime observation_time{Duration{request.observation_time_ns()}};
-  const Duration min_delay{request.delay_ns()};
-  const Duration horizon{request.horizon_ns()};
+  RequestContext context = decode_context(request);
+  const RobotTime observation_time = context.observation_time;
+  const Duration horizon = context.horizon;
   const BrainTime first_packet_time =
       arrival_time - std::clamp(Duration{request.reassembly_time_ns()}, 0ns, horizon);
-  robot.clock.record_sample(get_boot_count(sequence), observation_time, first_packet_time);
+  robot.clock.record_sample(get_boot_count(context.sequence), observation_time, first_packet_time);
   // The bounds matter only if the mapping is of another boot, or the robot's clock has jumped.
   const BrainTime origin_time = std::clamp<BrainTime>(robot.clock.to_brain_time(observation_time),
                                                       first_packet_time - 1min, first_packet_time);
   // The robot has measured its round trip with the previous mapping until a newer reply arrives.
   const Duration round_trip =
-      (request.round_trip_ns() > 0 ? Duration{request.round_trip_ns()} : min_delay / 4) +
+      (request.round_trip_ns() > 0 ? Duration{request.round_trip_ns()} : context.min_delay / 4) +
       robot.clock.get_step_since(arrival_time - horizon);
   const Duration extra_margin = 1us * request.extra_margin_us();
   // Both directions share the access point, so an unusual uplink delay predicts a downlink delay.
   const Duration queueing_delay = std::max(first_packet_time - origin_time - round_trip / 2, 0ns);
-  return {.robot_key = robot.service.key,
-          .source = source,
-          .sequence = sequence,
-          .epoch = Epoch{request.grant().epoch()},
-          .scene_version = request.scene_version(),
-          .task_hash = request.has_task() ? compute_task_hash(request.task().task_id()) : 0,
-          .plan_sequence = PlanSequence{request.sequence() - request.chunk_gap()},
-          .dropped_sequence = PlanSequence{request.has_dropped_chunk()
-                                               ? request.sequence() - request.dropped_chunk_gap()
-                                               : 0},
-          .motion_lag_us = static_cast<std::uint32_t>(request.motion_lag_us()),
-          .observation_time = observation_time,
-          .min_delay = min_delay,
-          .max_delay = std::max(min_delay, Duration{request.max_delay_ns()}),
-          .horizon = horizon,
-          .coverage = Duration{request.coverage_ns()},
-          .min_margin = round_trip + queueing_delay,
-          .margin = round_trip + queueing_delay + extra_margin,
-          .origin_time = origin_time,
-          .first_packet_time = first_packet_time,
-          .arrival_time = arrival_time,
-          .extra_reply_count = std::min(request.extra_reply_count(), kMaxExtraReplyCount),
-          .state_source = decode_state_source(request),
-          .attempt = request.task().attempt(),
-          .model_version_hash = request.model_version_hash()};
+  context.robot_key = robot.service.key;
+  context.source = source;
+  context.min_margin = round_trip + queueing_delay;
+  context.margin = context.min_margin + extra_margin;
+  context.origin_time = origin_time;
+  context.first_packet_time = first_packet_time;
+  context.arrival_time = arrival_time;
+  context.extra_reply_count = std::min(request.extra_reply_count(), kMaxExtraReplyCount);
+  return context;
 }
 
 RobotDemand decode_demand(const RequestContext& request_context,

@@ -76,7 +76,8 @@ void TimingMeter::fill_chunk(const RequestContext& request, proto::Chunk& chunk)
     return;
   }
   chunk.set_model_time_us(encode_microseconds(request.model_time));
-  if (request.task_hash != 0 && request.model_version_hash != model_version_hash_) {
+  if (request.is_recorded ||
+      (request.task_hash != 0 && request.model_version_hash != model_version_hash_)) {
     chunk.set_model_version(model_version_);
   }
 }

@@ -165,10 +165,11 @@ void ObservationPipeline::encode_video(std::size_t byte_budget, const FrameEncod
   }
   const Result<EncodedVideo> video = video_encoder_.encode_images(
       raw_images, observation.jpeg_quality, compute_image_budget(byte_budget, other_bytes),
-      encoding.reference.get(), images_);
+      encoding.reference.get(), previews_);
   if (!video) {
     return;
   }
+  images_.swap(previews_);
   observation.jpeg_quality = video->quality;
   observation.image_encoding =
       video->is_key_frame ? ImageEncoding::kKeyFrame : ImageEncoding::kInterFrame;

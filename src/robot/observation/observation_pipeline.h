@@ -27,6 +27,8 @@ class ObservationPipeline {
   Result<> take_observation(std::size_t byte_budget,
                             google::protobuf::RepeatedPtrField<proto::Tensor>& output);
   EncodedFrame take_frame() { return std::exchange(frame_, {}); }
+  // The video tensors of the newest request as JPEG. Valid until the next call of another function.
+  [[nodiscard]] std::span<const Tensor> get_previews() const { return previews_; }
   Result<> check_sensors(std::size_t byte_budget);
   [[nodiscard]] SensorFrame get_oldest_frame() const { return oldest_frame_; }
   // From the start of the newest job, if images are compressed ahead of their request.
@@ -51,7 +53,7 @@ class ObservationPipeline {
   Result<SensorFrame> find_oldest_frame();
   Result<Observation> process_tensors(std::size_t byte_budget, const FrameEncoding& encoding,
                                       bool prefers_jpeg);
-  // Replaces the JPEG files in images_, unless video cannot represent the images.
+  // Moves the JPEG files from images_ to previews_, unless video cannot represent the images.
   void encode_video(std::size_t byte_budget, const FrameEncoding& encoding,
                     Observation& observation);
   void start_job(RobotTime now, const UpcomingRequest& request);
@@ -60,9 +62,10 @@ class ObservationPipeline {
 
   const RuntimeOptions& options_;
   std::function<void()> wake_session_;
-  // The job's thread owns these five while job_ is valid.
+  // The job's thread owns these six while job_ is valid.
   std::vector<Tensor> tensors_;
   std::vector<Tensor> images_;
+  std::vector<Tensor> previews_;
   FrameTracker frame_tracker_;
   ImageCompressor compressor_;
   VideoEncoder video_encoder_;

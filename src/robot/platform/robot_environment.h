@@ -87,6 +87,8 @@ class RobotEnvironment : public DatagramSink {
     return {};
   }
 
+  // Whether brains should describe each policy input, for a replay.
+  [[nodiscard]] virtual bool is_recording() const { return false; }
   // Sees every message that is sent.
   virtual void observe_uplink(RobotTime /*now*/, const Endpoint& /*destination*/,
                               const proto::UplinkMessage& /*message*/) {}

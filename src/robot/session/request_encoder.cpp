@@ -29,6 +29,7 @@ Result<> RequestEncoder::encode_request(ChunkHeader& header, const MotionSnapsho
   request.set_observation_time_ns(to_nanoseconds(now));
   request.set_scene_version(header.scene_version);
   request.set_joint_fingerprint(joint_fingerprint_);
+  request.set_is_recorded(context_.environment.is_recording());
 
   // The joints were measured at the newest tick, and are extrapolated to the observation time.
   const double age =

@@ -85,6 +85,7 @@ subprocess.run(
         "-lsodium",
         "-lturbojpeg",
         "-lvpx",
+        "-lz",
     ],
     input=ARM_SOURCE,
     text=True,

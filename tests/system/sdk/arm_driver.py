@@ -49,4 +49,5 @@ def list_picked_tasks(cluster: LocalCluster) -> list[str]:
         response = cluster.send_request("GET", "/v1/sites/north/picks")
         return response.status == 200 and response.parse_json()
 
-    return [pick["task_id"] for pick in wait_until(get_feed)["picks"]]
+    feed: Any = wait_until(get_feed)
+    return [pick["task_id"] for pick in feed["picks"]]
