@@ -79,6 +79,8 @@ struct RobotDemand {
   Duration margin{};
 
   [[nodiscard]] bool is_working() const { return is_active && !is_held; }
+  // From a reply that asks the robot to move until its standby has answered.
+  [[nodiscard]] Duration get_move_time() const { return 2 * margin; }
 };
 
 // When a served robot sends, which RequestPlanner decides.
@@ -112,6 +114,7 @@ struct RobotService {
   BrainTime state_time;
   BrainTime last_request_time;
   BrainTime evacuation_end_time = BrainTime::min();  // See LoadReportReply.requests_evacuation.
+  BrainTime departure_time = BrainTime::min();       // See Admission::record_eviction.
   RobotDemand demand;
   RobotTiming timing;
   // From the observation of its newest chunk to the expiry, which a short trajectory advances.

@@ -89,7 +89,7 @@ proto::UplinkMessage BrainHarness::make_request(Robot& robot) {
   request.set_min_period_ns(robot.min_period.count());
   request.set_omits_observation(robot.omits_observation);
   request.set_horizon_ns(config_->control.horizon.count());
-  request.set_round_trip_ns(1);
+  request.set_round_trip_ns(robot.round_trip.count());
   request.add_joint_positions(0);
   request.add_joint_velocities(0);
   encode_trajectory(make_trajectory(0), *request.mutable_committed_motion());

@@ -30,6 +30,7 @@ class BrainHarness : public BrainEnvironment, public DatagramSink {
     proto::Activity activity = proto::ACTIVITY_ACTIVE;
     std::uint32_t tensor_size = 0;     // Unless 0, requests have a tensor of this shape.
     bool gets_invalid_chunks = false;  // Only for a task, and so not in a replay without one.
+    Duration round_trip = 1ns;         // What its requests state.
     Duration min_period{};
     Duration period = 100ms;
     std::uint64_t accepted_sequence = 0;

@@ -70,13 +70,23 @@ void Admission::record_request(BrainTime now, const RobotDemand& demand, RobotSe
   }
 }
 
-void Admission::record_speed_change(BrainTime now) { eviction_end_time_ = now + control_.horizon; }
+void Admission::record_speed_change(BrainTime now) {
+  eviction_load_ = get_load();
+  eviction_end_time_ = eviction_load_ > kMinEvictionLoad ? now + control_.horizon : now;
+}
 
 bool Admission::should_evict(BrainTime now, const RobotService& robot) const {
   // Fibonacci hashing gives each robot a fixed position in [0, 1), so the subset is stable.
   const double position = std::ldexp(static_cast<double>(robot.key * 0x9E3779B97F4A7C15), -64);
-  return now < eviction_end_time_ && robot.demand.is_working() && get_load() > kMinEvictionLoad &&
-         position * get_load() >= 1;
+  // Twice the excess leaves, because those that stay also get longer batches.
+  return is_evicting(now) && robot.demand.is_working() &&
+         position * eviction_load_ >= 2 - eviction_load_;
+}
+
+void Admission::record_eviction(BrainTime now, RobotService& robot) const {
+  if (robot.departure_time < now - control_.horizon) {
+    robot.departure_time = now + robot.demand.get_move_time();
+  }
 }
 
 void Admission::exclude_pause(Duration duration) {
@@ -114,7 +124,8 @@ void Admission::update_plan(BrainTime now, const WorkerPool& workers, Duration h
   degradation_ = classify_degradation();
 }
 
-// A robot is absent once its next request is overdue by two active periods.
+// A robot is absent once its next request is overdue by two active periods. An evicted one has
+// probably moved, and its demand would lower the rates and lengthen the batches of the others.
 void Admission::remove_absent_robots(BrainTime now, Duration shed_retry_time) {
   const Duration active_period = from_seconds(1 / rates_.active_hz);
   std::erase_if(robots_, [&](RobotService* robot) {
@@ -126,7 +137,8 @@ void Admission::remove_absent_robots(BrainTime now, Duration shed_retry_time) {
         std::max(robot->timing.due_time,
                  robot->last_request_time +
                      std::max(from_seconds(1 / rate_hz), is_suspended ? shed_retry_time : 0ns));
-    if (now <= request_time + 2 * active_period) {
+    if (now <= request_time + 2 * active_period &&
+        robot->last_request_time >= robot->departure_time) {
       return false;
     }
     robot->state = ServiceState::kAbsent;
@@ -243,7 +255,8 @@ bool Admission::reserve_capacity(BrainTime now, const RobotService& robot) {
   const bool has_slot =
       max_robot_count_ == SIZE_MAX ||
       count_computed_robots(served_robots_) + reservation_end_times_.size() < max_robot_count_;
-  const bool has_capacity = has_slot && degradation_ < proto::DEGRADATION_SHEDDING &&
+  const bool has_capacity = has_slot && !is_evicting(now) &&
+                            degradation_ < proto::DEGRADATION_SHEDDING &&
                             !layouts_.would_exclude(robot) &&
                             served_min_demand_hz_ + robot_count * task_min_rate_hz_ <=
                                 compute_budget_hz(kTargetUtilization);

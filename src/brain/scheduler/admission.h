@@ -23,9 +23,13 @@ class Admission {
   void record_scene_change() { ++scene_change_count_; }
   // Call it after the update_plan that follows a change of the policy's speed.
   void record_speed_change(BrainTime now);
+  [[nodiscard]] bool is_evicting(BrainTime now) const { return now < eviction_end_time_; }
   // Whether the robot is among the working ones that a recent slowdown has left no capacity for.
   // They are asked to move to their standbys, which the ledger would take a second longer to do.
   [[nodiscard]] bool should_evict(BrainTime now, const RobotService& robot) const;
+  // A reply has asked the robot to move. Its demand counts again with a request after its move
+  // time.
+  void record_eviction(BrainTime now, RobotService& robot) const;
   // Recomputes the rates and the shed subset.  `hold_time` is the
   // brain's part of a start delay.
   void update_plan(BrainTime now, const WorkerPool& workers, Duration hold_time);
@@ -80,6 +84,7 @@ class Admission {
   double capacity_hz_ = 0;
   std::size_t max_robot_count_ = SIZE_MAX;  // That need a worker; see WorkerPool.
   double demand_hz_ = 0;
+  double eviction_load_ = 0;       // At the newest change of speed.
   double scene_change_count_ = 0;  // It decays exponentially.
   Duration mean_round_trip_{};
   BrainTime plan_time_;

@@ -101,8 +101,12 @@ void BatchDispatcher::handle_batch_completion(BrainTime now, std::size_t worker_
   start_batches(now);
   reply_to_batch(now, batch, chunks, faults);
   for (const RequestContext& request : stale_requests) {
+    // An immediate retry would precede the move, and fill the queue again.
+    const RobotEntry* robot = state_.robots.find_robot(request.robot_key);
+    const bool is_evicted = robot != nullptr && state_.admission.should_evict(now, robot->service);
     if (!replies_.refuse_if_quarantined(now, request)) {
-      replies_.send_go_local(now, request, proto::GoLocal::REASON_DEADLINE);
+      replies_.send_go_local(now, request, proto::GoLocal::REASON_DEADLINE, {},
+                             is_evicted ? robot->service.demand.get_move_time() : 0ns);
     }
   }
   replies_.send_invitations(now);

@@ -167,6 +167,9 @@ void ReplySender::fill_schedule(BrainTime now, const RequestContext& request_con
               state_.admission.should_evict(now, service)) &&
              may_offer_move(now)) {
     schedule.set_handover(proto::RequestSchedule::HANDOVER_IF_CAPACITY);
+    if (state_.admission.should_evict(now, service)) {
+      state_.admission.record_eviction(now, robot->service);
+    }
   }
 }
 

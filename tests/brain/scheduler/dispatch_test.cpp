@@ -278,14 +278,46 @@ TEST_F(ThreeWorkerTest, SlowdownAsksTheExcessRobotsToMoveForOneHorizon) {
   start_robots(20);
   run_for(5s);
   EXPECT_EQ(count_evicted_robots(), 0);
-  batch_base *= 3;
-  per_robot *= 3;
+  batch_base *= 2;
+  per_robot *= 2;
   run_for(500ms);
   EXPECT_THAT(count_evicted_robots(), testing::AllOf(testing::Ge(9), testing::Le(15)));
   run_for(3s);
   reset_counts();
   run_for(1s);
   EXPECT_EQ(count_evicted_robots(), 0);
+}
+
+TEST_F(ThreeWorkerTest, SevereSlowdownEvictsAllRobotsAndAcceptsNone) {
+  update_config({.min_rate_hz = 2}, /*max_batch=*/8);
+  batch_base = 14ms;
+  per_robot = 10ms;
+  start_robots(20);
+  for (Robot& robot : robots) {
+    robot.round_trip = 10ms;
+  }
+  run_for(5s);
+  reset_counts();
+  batch_base *= 3;
+  per_robot *= 3;
+  while (count_evicted_robots() == 0 && robots.back().chunk_count < 5) {
+    run_for(1ms);
+  }
+  int refusal_count = 0;
+  for (Robot& robot : robots) {
+    if (!robot.replies.empty() && robot.replies.back().has_go_local()) {
+      ++refusal_count;
+      EXPECT_EQ(Duration{robot.replies.back().go_local().retry_after_ns()}, 20ms);
+    }
+    robot.is_running = false;
+  }
+  EXPECT_GT(refusal_count, 0);
+  proto::Probe probe;
+  probe.set_owner_load(3);
+  EXPECT_FALSE(send_probe(robots[0], probe).has_capacity());
+  run_for(400ms);
+  EXPECT_EQ(count_evicted_robots(), 20);
+  EXPECT_EQ(core->get_status(now).robot_count, 0);
 }
 
 class TwoWorkerTest : public DispatchTest {
