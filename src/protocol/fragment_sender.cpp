@@ -37,7 +37,7 @@ void FragmentSender::send_message(Duration now, const Endpoint& destination, std
         index, [&](std::size_t other) { return &bytes[other * layout.fragment_bytes]; });
   }
   if (transfers_.size() == kMaxTransferCount) {
-    transfers_.erase(transfers_.begin());
+    transfers_.erase(std::ranges::min_element(transfers_, {}, &Transfer::message_id));
   }
   // Heavier loss means congestion, which more resends would worsen.
   const std::size_t resend_budget = layout.data_count / 4 + 4;
@@ -46,6 +46,12 @@ void FragmentSender::send_message(Duration now, const Endpoint& destination, std
                pacing_time_ / static_cast<std::int64_t>(layout.get_fragment_count()));
   transfers_.push_back({next_message_id_++, destination, expiry, layout, std::move(bytes),
                         resend_budget, packet_interval});
+  // The paced remains of messages to a previous owner must not delay the first one to its
+  // successor.
+  if (transfers_.front().destination != destination) {
+    std::ranges::stable_partition(
+        transfers_, [&](const Transfer& transfer) { return transfer.destination == destination; });
+  }
   handle_timeout(now);
 }
 

@@ -59,7 +59,7 @@ class FragmentSender {
   std::uint64_t truncation_count_ = 0;
   std::uint64_t next_message_id_;
   FrameSink& sink_;
-  std::vector<Transfer> transfers_;  // Oldest first.
+  std::vector<Transfer> transfers_;  // In the order of transmission.
   // When a link at the pacing rate would have sent every fragment so far.
   Duration link_idle_time_ = Duration::min();
 };

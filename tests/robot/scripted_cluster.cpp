@@ -203,6 +203,9 @@ void ScriptedCluster::reply_to_message(std::uint32_t brain_index,
                           brain.loses_request(message.chunk_request()))) {
     return;
   }
+  if (message.has_probe() && brain.loses_probe && brain.loses_probe()) {
+    return;
+  }
   proto::DownlinkMessage response;
   if (message.has_chunk_request() && brain.replies_to_requests) {
     reply_to_request(brain_index, message.chunk_request());

@@ -26,6 +26,7 @@ struct ScriptedBrain {
   // The path loses a request or a chunk if the predicate holds for it. Probes pass.
   std::function<bool(const proto::ChunkRequest&)> loses_request;
   std::function<bool(const proto::ChunkRequest&)> loses_chunk;
+  std::function<bool()> loses_probe;
   Duration route_delay{};  // Added to the cluster's link_delay, each way.
   bool has_capacity = true;
   bool is_outdated = false;  // Its probe replies are those of release 0.2.0.

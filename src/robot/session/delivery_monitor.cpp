@@ -61,6 +61,12 @@ void DeliveryMonitor::handle_owner_probe_reply(RobotTime now, const proto::Probe
     wait_start_time_ = RobotTime::max();
     overdue_time_.reset();
   }
+  // A brain at its packet limit drops probes itself.
+  if (!was_silent && context_.leases.get_probe_losses().is_owner_lossier() &&
+      reply.trial_count() == 0 && !get_link().get_path().is_brain_at_packet_limit()) {
+    lossy_end_time_ = now + kMaxFailoverTime;
+    offer_time_ = now;
+  }
   if (!overdue_time_ || RobotTime{Duration{reply.send_time_ns()}} < *overdue_time_) {
     return;
   }
@@ -105,7 +111,7 @@ void DeliveryMonitor::offer_move(RobotTime now) {
   const int doubling_count =
       std::min(move_count_ - kPromptMoveCount,
                get_link().has_queue() ? kMaxQueuedMoveDoublingCount : kMaxMoveDoublingCount);
-  if (timing_.is_coverage_critical() &&
+  if ((timing_.is_coverage_critical() || is_lossy(now)) &&
       (doubling_count < 0 || now >= move_time_ + kMaxFailoverTime * (1 << doubling_count))) {
     context_.leases.get_detector().request_handover(now,
                                                     proto::RequestSchedule::HANDOVER_IF_CAPACITY);
@@ -114,6 +120,9 @@ void DeliveryMonitor::offer_move(RobotTime now) {
 
 // The link's loss rate excuses more failures only while the robot is covered.
 bool DeliveryMonitor::has_failed(RobotTime now) const {
+  if (is_lossy(now)) {
+    return true;
+  }
   return get_record().get_fault() != proto::PATH_FAULT_NONE &&
          get_record().get_failure_count() >=
              (now < publisher_.get_coverage_end()
@@ -137,7 +146,10 @@ bool DeliveryMonitor::accepts_standby(RobotTime now, bool has_capacity,
 
 bool DeliveryMonitor::handle_owner_change(RobotTime now) {
   const bool has_path_failed = has_failed(now);
-  previous_fault_ = has_path_failed ? get_record().get_fault() : proto::PATH_FAULT_NONE;
+  const proto::PathFault fault =
+      is_lossy(now) ? proto::PATH_FAULT_LOST_REQUESTS : get_record().get_fault();
+  lossy_end_time_ = RobotTime::min();
+  previous_fault_ = has_path_failed ? fault : proto::PATH_FAULT_NONE;
   previous_brain_ = get_link().get_path().get_brain();
   get_record().record_departure(now, has_path_failed);
   get_link().select_path(context_.leases.get_active_grant()->endpoint, has_path_failed);

@@ -45,6 +45,8 @@ class DeliveryMonitor {
  private:
   [[nodiscard]] bool has_wait_timed_out(RobotTime now, const proto::ProbeReply& reply) const;
   void offer_move(RobotTime now);
+  // The path loses packets that the standby's delivers.
+  [[nodiscard]] bool is_lossy(RobotTime now) const { return now < lossy_end_time_; }
   [[nodiscard]] bool has_failed(RobotTime now) const;
   [[nodiscard]] bool has_standby_penalty(RobotTime now) const;
   [[nodiscard]] LinkController& get_link() const { return context_.message_sender.get_link(); }
@@ -60,6 +62,7 @@ class DeliveryMonitor {
   RobotTime wait_start_time_ = RobotTime::max();  // Of the first request since the newest reply.
   RobotTime outage_end_time_ = RobotTime::min();
   PlanSequence lost_sequence_;  // Of the newest chunk that has counted as a failure.
+  RobotTime lossy_end_time_ = RobotTime::min();  // Of the newest evidence for is_lossy.
   RobotTime offer_time_ = RobotTime::max();
   int move_count_ = 0;  // From failed paths, since a path last worked.
   RobotTime move_time_ = RobotTime::min();

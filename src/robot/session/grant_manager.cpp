@@ -33,6 +33,7 @@ std::optional<HeldGrant> GrantManager::parse_grant(const proto::Grant& grant) co
 void GrantManager::activate_grant(HeldGrant grant) {
   highest_active_epoch_ = grant.lease.epoch;
   active_ = std::move(grant);
+  probe_losses_ = {};
   detector_.reset_owner();
   if (get_standby_epoch() <= highest_active_epoch_) {
     standby_.reset();
@@ -63,6 +64,7 @@ bool GrantManager::send_due_probes(RobotTime now, Duration round_trip,
     return false;
   }
   const std::uint32_t round = detector_.start_round(now);
+  probe_losses_.record_round(round, active_ && standby_ && detector_.should_probe_owner());
   proto::UplinkMessage message;
   proto::Probe& probe = *message.mutable_probe();
   probe.set_probe_id(make_plan_sequence(boot_count_, round << 1).value);
@@ -92,6 +94,7 @@ GrantManager::Change GrantManager::handle_probe_reply(RobotTime now,
     return Change::kNone;
   }
   const std::uint32_t round = static_cast<std::uint32_t>(reply.probe_id()) >> 1;
+  probe_losses_.record_reply(round, is_from_standby);
   const Decision decision = is_from_standby ? detector_.handle_standby_reply(now, round, reply)
                                             : detector_.handle_owner_reply(now, round, reply);
   if (decision == Decision::kStay || decision == Decision::kOwnerReplied) {

@@ -5,6 +5,7 @@
 #include "robot/control/epoch_fence.h"
 #include "robot/session/failover_detector.h"
 #include "robot/session/message_sender.h"
+#include "robot/session/probe_loss_record.h"
 
 namespace fleetbrain {
 
@@ -33,6 +34,7 @@ class GrantManager {
     return standby_ ? standby_->lease.epoch : Epoch{};
   }
   FailoverDetector& get_detector() { return detector_; }
+  [[nodiscard]] const ProbeLossRecord& get_probe_losses() const { return probe_losses_; }
 
   // Drops the grants of the previous boot.
   void start_boot(BootCount boot_count);
@@ -51,6 +53,7 @@ class GrantManager {
 
   MessageSender& message_sender_;
   FailoverDetector detector_;
+  ProbeLossRecord probe_losses_;
   BootCount boot_count_;
   Epoch highest_active_epoch_;  // Of all boots of this core.
   std::optional<HeldGrant> active_;

@@ -93,6 +93,21 @@ TEST_F(PathFaultTest, OccasionalLossesKeepTheOwner) {
   EXPECT_EQ(cluster.count_fallback_ticks(start_time), 0);
 }
 
+TEST_F(PathFaultTest, APathThatLosesMoreProbesThanTheStandbysIsLeft) {
+  int probe_count = 0;
+  cluster.brains[0].loses_request = [](const proto::ChunkRequest& request) {
+    return request.sequence() % 2 == 0;
+  };
+  cluster.brains[0].loses_probe = [&] { return ++probe_count % 2 == 0; };
+  cluster.brains[1].loses_probe = [&] { return probe_count % 2 == 1; };
+  cluster.run_for(6s);
+  ASSERT_EQ(count_owner_changes(), 0);
+  cluster.brains[1].loses_probe = nullptr;
+  cluster.run_for(6s);
+  EXPECT_EQ(cluster.get_status().owner_id, BrainId{1});
+  EXPECT_EQ(cluster.count_fallback_ticks(start_time), 0);
+}
+
 TEST_F(PathFaultTest, TheRobotPassesTwoBadPathsWithinTheRecoveryLimit) {
   cluster.brains[0].loses_request = cluster.brains[1].loses_request = match_all_requests;
   cluster.run_for(10s);
