@@ -504,6 +504,129 @@ paths:
         "503": {$ref: "#/components/responses/Unavailable"}
         4XX: {$ref: "#/components/responses/Refused"}
 
+  /v1/sites/{site}/pools/{pool}/model:
+    parameters: &pool_parameters
+      - {$ref: "#/components/parameters/site"}
+      - {name: pool, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: getModel
+      summary: Read a pool's model versions and its newest rollout; see rollouts.md
+      tags: [model]
+      x-role: read
+      responses:
+        "200": &model_response
+          description: The pool's model
+          content: {application/json: {schema: {$ref: "#/components/schemas/Model"}}}
+        "429": {$ref: "#/components/responses/Full"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/sites/{site}/pools/{pool}/model/compare:
+    parameters: *pool_parameters
+    get:
+      operationId: compareModels
+      summary: Compare two versions, by default those of the newest rollout
+      tags: [model]
+      x-role: read
+      parameters:
+        - {name: baseline, in: query, schema: {type: string}}
+        - {name: candidate, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: The comparison
+          content: {application/json: {schema: {$ref: "#/components/schemas/ModelComparison"}}}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "429": {$ref: "#/components/responses/Full"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/sites/{site}/pools/{pool}/model/rollout:
+    parameters: *pool_parameters
+    post:
+      operationId: startRollout
+      summary: Start a rollout. Send each site the same request, with a token for all sites
+      tags: [model]
+      x-role: admin
+      parameters: [{$ref: "#/components/parameters/reason"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [version]
+              properties:
+                version: {type: string}
+                id: {type: integer, minimum: 0, description: "Above the newest; by default the next"}
+                stages:
+                  type: array
+                  maxItems: 20
+                  description: Ascending to 100. The default is 1, 10, 50 and 100
+                  items:
+                    type: object
+                    required: [percent]
+                    properties: &stage_properties
+                      percent: {type: integer, maximum: 100}
+                      hold: {type: boolean, description: The stage ends only by an approval}
+                robots:
+                  type: array
+                  maxItems: 100
+                  description: They get a first stage of their own, which ends by an approval
+                  items:
+                    type: object
+                    required: [site, robot]
+                    properties:
+                      site: {type: string}
+                      robot: {$ref: "#/components/schemas/RobotNumber"}
+                stage_duration_s: {type: integer, minimum: 0, default: 60}
+                min_attempts: {type: integer, minimum: 0, default: 20}
+                max_slowdown_percent: {type: integer, minimum: 0, default: 20}
+      responses: &model_responses
+        "200": *model_response
+        "409": {$ref: "#/components/responses/Conflict"}
+        "429": {$ref: "#/components/responses/Full"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/sites/{site}/pools/{pool}/model/approve:
+    parameters: *pool_parameters
+    post:
+      operationId: approveRollout
+      summary: End a stage of a rollout
+      tags: [model]
+      x-role: admin
+      parameters: [{$ref: "#/components/parameters/reason"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [id, stage]
+              properties:
+                id: {$ref: "#/components/schemas/Count"}
+                stage: {$ref: "#/components/schemas/Count"}
+      responses: *model_responses
+
+  /v1/sites/{site}/pools/{pool}/model/rollback:
+    parameters: *pool_parameters
+    post:
+      operationId: rollBackModel
+      summary: Leave the version of the newest rollout
+      tags: [model]
+      x-role: admin
+      parameters: [{$ref: "#/components/parameters/reason"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [version]
+              properties:
+                version: {type: string}
+      responses: *model_responses
+
   /v1/sites/{site}/ledger:
     parameters: [{$ref: "#/components/parameters/site"}]
     get:
@@ -942,6 +1065,10 @@ components:
         resolution: &resolution {enum: [null, picked, queued, failed], description: By an operator}
         reason: &reason {type: [string, "null"], description: From the robot's program}
         result: &result {description: Any JSON value from the robot's program}
+        model_versions: &model_versions
+          type: array
+          items: {type: string}
+          description: The attempt's first, and its last if that differs. Absent without policy.version
     Quantiles:
       description: Each is within 2.2%, up to 5.7 s. Null if no chunk had the part.
       type: [object, "null"]
@@ -1104,6 +1231,75 @@ components:
         tasks: {type: array, items: {$ref: "#/components/schemas/Task"}}
         next: {type: [string, "null"]}
 
+    Estimate:
+      type: [object, "null"]
+      description: With its 95% confidence interval. Null for too few attempts
+      required: [value, low, high]
+      properties: {value: {type: number}, low: {type: number}, high: {type: number}}
+    ModelComparison:
+      type: object
+      required: [baseline, candidate, success_change, cycle_ratio, success_verdict, cycle_verdict,
+                 min_picks]
+      properties:
+        baseline: &version_counts
+          type: object
+          required: [version, picked, failed, cycle_ms_sum, cycle_ms_square_sum, success_rate,
+                     cycle_s]
+          properties: &version_properties
+            version: {type: [string, "null"]}
+            picked: {$ref: "#/components/schemas/Count"}
+            failed: {$ref: "#/components/schemas/Count"}
+            cycle_ms_sum: {$ref: "#/components/schemas/Count"}
+            cycle_ms_square_sum: {$ref: "#/components/schemas/Count"}
+            success_rate: {$ref: "#/components/schemas/Estimate"}
+            cycle_s: {$ref: "#/components/schemas/Estimate"}
+        candidate: *version_counts
+        success_change: {$ref: "#/components/schemas/Estimate"}
+        cycle_ratio: {$ref: "#/components/schemas/Estimate"}
+        success_verdict: &verdict {enum: [too_few, inconclusive, better, worse]}
+        cycle_verdict: *verdict
+        min_picks: {$ref: "#/components/schemas/Count"}
+    Model:
+      type: object
+      required: [pool, changing_brains, mixed_attempts, versions, rollout]
+      properties:
+        pool: {type: string}
+        changing_brains: {$ref: "#/components/schemas/Count"}
+        mixed_attempts: {type: integer, description: Those that have run several versions}
+        versions:
+          type: array
+          description: The counts begin with the newest rollout
+          items:
+            type: object
+            required: [version, declared, brains, robots, picked, failed, cycle_ms_sum,
+                       cycle_ms_square_sum, success_rate, cycle_s]
+            properties:
+              <<: *version_properties
+              declared: {type: boolean, description: In the leader's configuration}
+              brains: {$ref: "#/components/schemas/Count"}
+              robots: {$ref: "#/components/schemas/Count"}
+        rollout:
+          type: [object, "null"]
+          required: [id, state, old_version, new_version, stage, stages, listed_robots,
+                     stage_duration_s, min_attempts, max_slowdown_percent, batch_slowdown_percent,
+                     waits_for, wait_detail, stop_reason]
+          properties:
+            id: {$ref: "#/components/schemas/Count"}
+            state: {enum: [running, complete, rolling_back, rolled_back]}
+            old_version: {type: string}
+            new_version: {type: string}
+            stage: {type: integer, description: Index into stages; their number once complete}
+            stages:
+              type: array
+              items: {type: object, required: [percent, hold], properties: *stage_properties}
+            listed_robots: {$ref: "#/components/schemas/Count"}
+            stage_duration_s: {type: number}
+            min_attempts: {$ref: "#/components/schemas/Count"}
+            max_slowdown_percent: {$ref: "#/components/schemas/Count"}
+            batch_slowdown_percent: {type: [number, "null"]}
+            waits_for: {enum: [null, brains, obstacle, duration, attempts, other_site, approval]}
+            wait_detail: {type: [string, "null"]}
+            stop_reason: {type: [string, "null"]}
     Pick:
       type: object
       required: [sequence, cursor, task_id, robot, attempt, resolved_by_operator, saved_at]
@@ -1115,6 +1311,7 @@ components:
         attempt: {$ref: "#/components/schemas/Count"}
         resolved_by_operator: {type: boolean}
         saved_at: {$ref: "#/components/schemas/Time"}
+        model_versions: *model_versions
         possible_repeat: &possible_repeat
           const: true
           description: The cursor can have passed this pick before a recovery. Otherwise absent.
@@ -1145,6 +1342,7 @@ components:
         resolution: *resolution
         reason: *reason
         result: *result
+        model_versions: *model_versions
         possible_repeat: *possible_repeat
     EventPage:
       type: object
@@ -1287,6 +1485,7 @@ components:
               capacity_hz: {type: number}
               demand_hz: {type: number, description: Of all sites}
               queued_tasks: {type: integer, description: Shared tasks with the pool's label}
+              model: {$ref: "#/components/schemas/Model"}
               robots: {$ref: "#/components/schemas/ModeCounts"}
         zones:
           type: array

@@ -151,6 +151,21 @@ function renderPools({ pools = [] }) {
     ]))];
 }
 
+/** @param {SiteStatus} status */
+function renderRollouts({ pools = [] }) {
+  return pools.flatMap(({ name, model }) => model?.rollout ? [
+    createTable(["Model", "Brains", "Arms", "Picked", "Failed"],
+      model.versions.filter((entry) => entry.brains + entry.picked + entry.failed > 0)
+        .map(({ version, brains, robots, picked, failed }) => [
+          version || "-", ...[brains, robots, picked, failed].map((count) => formatNumber(count)),
+        ])),
+    createNote(`Pool ${name}: the rollout from ${model.rollout.old_version} to ` +
+      `${model.rollout.new_version} is ${model.rollout.state.replace("_", " ")}.`,
+    model.rollout.wait_detail ? ` It waits for ${model.rollout.wait_detail}.` : "",
+    model.rollout.stop_reason ? ` Reason: ${model.rollout.stop_reason}.` : ""),
+  ] : []);
+}
+
 /** @param {SiteStatus} status A site with only its home zone gets no table. */
 function renderZones({ zones = [], pools = [] }) {
   return zones.every((zone) => zone.home) ? [] : [createTable(
@@ -185,6 +200,7 @@ export function renderBrains(status) {
   return [
     createRow(legend),
     ...renderPools(status),
+    ...renderRollouts(status),
     ...renderZones(status),
     ...createExpandableTable("brains",
       ["Brain", "State", "Load", "Busy", "Working", "Idle", "Shed"], rows),

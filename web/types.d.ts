@@ -98,6 +98,12 @@ interface SiteStatus {
   pools?: {
     name: string; brains: number; demand_hz: number; capacity_hz: number; queued_tasks: number;
     robots: ModeCounts;
+    model?: {
+      versions: { version: string | null; brains: number; robots: number; picked: number;
+        failed: number }[];
+      rollout: { state: string; old_version: string; new_version: string;
+        wait_detail: string | null; stop_reason: string | null } | null;
+    };
   }[];
   zones?: {
     pool?: string;

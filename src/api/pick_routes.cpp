@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "api/json_writer.h"
+#include "api/model_json.h"
 #include "api/request_input.h"
 #include "api/routes.h"
 #include "api/task_json.h"
@@ -111,6 +112,7 @@ HttpResponse render_pick_page(const proto::PickPage& page) {
         .add_number("attempt", pick.attempt())
         .add_boolean("resolved_by_operator", pick.is_resolved_by_operator())
         .add_time("saved_at", pick.save_time_ms());
+    write_model_versions(writer, pick.model_versions());
     if (pick.is_possible_repeat()) {
       writer.add_boolean("possible_repeat", true);
     }

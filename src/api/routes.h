@@ -12,6 +12,7 @@ void add_group_routes(ApiHandler& api);
 void add_resolutions_route(ApiHandler& api);
 void add_pick_routes(ApiHandler& api);
 void add_status_routes(ApiHandler& api);
+void add_model_routes(ApiHandler& api);
 void add_robot_routes(ApiHandler& api);
 void add_timing_routes(ApiHandler& api);
 void add_dashboard_routes(ApiHandler& api);

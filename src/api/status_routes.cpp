@@ -2,6 +2,7 @@
 #include <map>
 
 #include "api/json_writer.h"
+#include "api/model_json.h"
 #include "api/request_input.h"
 #include "api/robot_names.h"
 #include "api/routes.h"
@@ -112,6 +113,9 @@ void write_pool(JsonWriter& writer, const proto::SiteStatus& status,
       .add_number("demand_hz", total.demand_hz())
       .add_number("queued_tasks", pool.queued_task_count());
   write_counts(writer, "robots", kRobotModeNames, pool.robot_counts());
+  if (pool.has_model()) {
+    write_model_status(writer, "model", pool.model());
+  }
   writer.end_object();
 }
 

@@ -7,6 +7,7 @@
 #include <limits>
 #include <set>
 
+#include "api/model_json.h"
 #include "api/request_input.h"
 #include "ledger/state/attempt_history.h"
 #include "ledger/state/responses.h"
@@ -228,6 +229,7 @@ void write_attempts(JsonWriter& writer, const proto::Task& task) {
   writer.begin_array("attempts");
   for (const proto::AttemptRecord& attempt : list_attempts(task)) {
     write_attempt(writer.begin_object(), task, attempt);
+    write_model_versions(writer, attempt.model_versions());
     writer.end_object();
   }
   writer.end_array();
@@ -377,6 +379,7 @@ void write_event(JsonWriter& writer, const proto::TaskEvent& event, std::string_
       .add_string_or_null("group", event.group())
       .add_string_or_null("alarm", get_enum_name(kAlarmNames, event.alarm()));
   write_attempt_fields(writer, event.attempt());
+  write_model_versions(writer, event.attempt().model_versions());
   if (event.is_possible_repeat()) {
     writer.add_boolean("possible_repeat", true);
   }

@@ -66,7 +66,8 @@ void write_attempt_trace(JsonWriter& writer, const proto::Task& task,
   writer.end_array()
       .add_number("omitted_owners", trace.omitted_owner_count())
       .begin_array("model_versions");
-  for (const std::string& model_version : trace.model_versions()) {
+  for (const std::string& model_version :
+       trace.model_versions().empty() ? attempt.model_versions() : trace.model_versions()) {
     writer.add_string({}, model_version);
   }
   writer.end_array();

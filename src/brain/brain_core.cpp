@@ -1,5 +1,6 @@
 #include "brain/brain_core.h"
 
+#include "brain/model_switch.h"
 #include "brain/scheduler/chunk_scheduler.h"
 #include "brain/transport/ledger_link.h"
 #include "brain/transport/packet_limit.h"
@@ -19,11 +20,13 @@ class BrainCore::Implementation {
  public:
   Implementation(BrainTime now, const ClusterConfig& config, BrainId brain_id,
                  const ClusterSecrets& cluster_secrets, const SecretKey& random_seed,
-                 BrainEnvironment& environment)
-      : channels(environment),
+                 BrainEnvironment& brain_environment)
+      : environment(brain_environment),
+        models(brain_id),
+        channels(environment),
         isolation(environment, SecureRandom(random_seed).draw_integer()),
         scheduler(now, config, brain_id, cluster_secrets, channels, robots, isolation, environment),
-        ledger_link(brain_id, channels, robots, isolation, environment),
+        ledger_link(brain_id, channels, robots, isolation, models, environment),
         next_report_time(now),
         next_sweep_time(now),
         last_event_time(now) {
@@ -33,6 +36,25 @@ class BrainCore::Implementation {
   void update_links(const ClusterConfig& config) {
     channels.update_config(config);
     ledger_link.update_config(config);
+    models.update_config(config.policy);
+    scheduler.set_model_version(models.get_version());
+  }
+
+  void update_model(BrainTime now) {
+    if (!models.has_rollout()) {
+      return;
+    }
+    if (const std::string fault = scheduler.take_model_fault(now); !fault.empty()) {
+      models.record_fault(now, fault);
+    }
+    if (models.advance_phase(now, scheduler.get_model_usage())) {
+      scheduler.replace_model(models.get_version());
+      environment.load_model(models.get_version());
+    }
+    const CanaryMonitor& canary = scheduler.get_canary();
+    models.set_slowdown(canary.get_batch_count(), canary.get_log_slowdown_sum());
+    isolation.set_excusing(models.is_canary());
+    scheduler.set_draining(is_draining || models.is_draining());
   }
 
   [[nodiscard]] BrainTime get_next_deadline() const {
@@ -91,6 +113,9 @@ class BrainCore::Implementation {
     }
   }
 
+  BrainEnvironment& environment;
+  ModelSwitch models;
+  bool is_draining = false;  // As set_draining has requested.
   ShardLink channels;
   RobotTable robots;
   PacketLimit packet_limit;
@@ -167,9 +192,14 @@ void BrainCore::handle_worker_ready(BrainTime now, std::size_t worker_index,
   implementation_->next_report_time = now;
 }
 
-void BrainCore::handle_worker_failure(BrainTime now, std::size_t worker_index) {
-  implementation_->detect_pause(now);
-  implementation_->scheduler.handle_worker_failure(now, worker_index);
+void BrainCore::handle_worker_failure(BrainTime now, std::size_t worker_index,
+                                      const std::string& error) {
+  Implementation& core = *implementation_;
+  core.detect_pause(now);
+  core.scheduler.handle_worker_failure(now, worker_index);
+  if (!error.empty()) {
+    core.models.record_worker_failure(now, error);
+  }
 }
 
 void BrainCore::handle_batch_completion(BrainTime now, std::size_t worker_index,
@@ -180,6 +210,9 @@ void BrainCore::handle_batch_completion(BrainTime now, std::size_t worker_index,
   implementation_->scheduler.get_dispatcher().handle_batch_completion(now, worker_index, chunks,
                                                                       delivery_delay, faults);
   implementation_->scheduler.get_decoding().handle_queue_change(now);
+  if (implementation_->scheduler.get_canary().has_fault() && implementation_->models.is_canary()) {
+    implementation_->next_report_time = now;
+  }
 }
 
 void BrainCore::handle_decoding_completion(BrainTime now, std::size_t decoder_index,
@@ -211,6 +244,7 @@ void BrainCore::handle_timeout(BrainTime now) {
         now, std::ranges::count(core.scheduler.get_admission().get_robots(), ServiceState::kShed,
                                 &RobotService::state));
     core.update_packet_limit(now);
+    core.update_model(now);
     core.ledger_link.send_load_reports(now, get_status(now),
                                        core.scheduler.get_admission().get_robots());
   }
@@ -232,7 +266,8 @@ void BrainCore::update_config(BrainTime now, const std::shared_ptr<const Cluster
 
 void BrainCore::set_draining(BrainTime now, bool is_draining) {
   implementation_->detect_pause(now);
-  implementation_->scheduler.set_draining(is_draining);
+  implementation_->is_draining = is_draining;
+  implementation_->scheduler.set_draining(is_draining || implementation_->models.is_draining());
   implementation_->next_report_time = now;
 }
 
@@ -261,6 +296,7 @@ PacketCounts BrainCore::get_packet_counts() const {
 
 BrainStatus BrainCore::get_status(BrainTime now) const {
   BrainStatus status = implementation_->scheduler.get_status(now);
+  status.model_version = implementation_->models.get_version();
   status.bulk_load = implementation_->packet_limit.get_total_load();
   status.counters.rejected_packet_count = implementation_->rejected_packet_count;
   status.version_mismatches = implementation_->version_mismatches;

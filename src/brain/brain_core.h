@@ -40,8 +40,10 @@ class BrainCore {
   void prefetch_robot(RobotKey key) const;
   // The worker's Policy::warm_up has succeeded, in `warm_up_time`. Workers start as not ready.
   void handle_worker_ready(BrainTime now, std::size_t worker_index, Duration warm_up_time = {});
-  // A worker without a batch has failed its Policy::warm_up or Policy::check_health.
-  void handle_worker_failure(BrainTime now, std::size_t worker_index);
+  // A worker without a batch has failed its Policy::warm_up or Policy::check_health. `error` is
+  // empty if it was ended from outside.
+  void handle_worker_failure(BrainTime now, std::size_t worker_index,
+                             const std::string& error = {});
   // After an Error the worker is not ready until the next handle_worker_ready. `delivery_delay`
   // is the time since the policy returned, which does not count as batch time.
   void handle_batch_completion(BrainTime now, std::size_t worker_index,

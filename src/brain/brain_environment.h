@@ -107,6 +107,10 @@ class BrainEnvironment {
   // Passes the request to this brain's LedgerNode. Answer, if at all, with
   // BrainCore::handle_ledger_response.
   virtual void submit_ledger_request(std::uint64_t request_id, proto::LedgerRequest request) = 0;
+  // Replaces the policy of each worker, none of which has a batch, by that of a version that the
+  // configuration declares. For each, answer with handle_worker_ready or handle_worker_failure, and
+  // report nothing more of the previous policy.
+  virtual void load_model(const std::string& /*version*/) {}
   // Called from BrainCore::handle_batch_completion.
   virtual void observe_quarantine(const QuarantineEvent& /*event*/) {}
 };

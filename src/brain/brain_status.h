@@ -36,6 +36,7 @@ struct BrainCounters {
 struct BrainStatus {
   bool can_serve = false;
   bool is_draining = false;
+  std::string model_version{};
   std::size_t worker_count = 0;
   std::size_t usable_worker_count = 0;
   std::size_t starting_worker_count = 0;  // Their first warm-up has not ended.

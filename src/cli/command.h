@@ -57,6 +57,7 @@ void add_secret_commands(CLI::App& app, const GlobalOptions& options);
 void add_task_commands(CLI::App& app, const GlobalOptions& options);
 void add_status_command(CLI::App& app, const GlobalOptions& options);
 void add_robot_commands(CLI::App& app, const GlobalOptions& options);
+void add_model_commands(CLI::App& app, const GlobalOptions& options);
 void add_ledger_commands(CLI::App& app, const GlobalOptions& options);
 void add_site_commands(CLI::App& app, const GlobalOptions& options);
 void add_feed_commands(CLI::App& app, const GlobalOptions& options);

@@ -51,8 +51,8 @@ int run_command_line(int argument_count, char** arguments) {
   for (const auto add_commands :
        {add_init_commands, add_brain_commands, add_status_command, add_task_commands,
         add_group_commands, add_feed_commands, add_counts_command, add_robot_commands,
-        add_site_commands, add_ledger_commands, add_config_commands, add_token_commands,
-        add_secret_commands, add_audit_command, add_recording_commands}) {
+        add_model_commands, add_site_commands, add_ledger_commands, add_config_commands,
+        add_token_commands, add_secret_commands, add_audit_command, add_recording_commands}) {
     add_commands(app, options);
   }
   try {

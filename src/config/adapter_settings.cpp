@@ -20,11 +20,16 @@ constexpr std::int64_t kMaxTensorBytes = 1 << 20;
 constexpr std::string_view kDefaultOpenpiPort = ":8000";
 constexpr std::string_view kDefaultTlsPort = ":443";
 
-PythonSettings read_python(const TomlTable& table) {
-  PythonSettings settings{.command = table.get_strings("command")};
-  if (settings.command.empty()) {
+std::vector<std::string> read_command(const TomlTable& table) {
+  std::vector<std::string> command = table.get_strings("command");
+  if (command.empty()) {
     table.report_error("command", R"(expected a list such as ["python3", "policy.py"])");
   }
+  return command;
+}
+
+PythonSettings read_python(const TomlTable& table) {
+  PythonSettings settings{.command = read_command(table)};
   settings.batch_timeout = table.get_duration("batch_timeout_ms", settings.batch_timeout, 1, 6e5);
   settings.warm_up_timeout =
       table.get_duration("warm_up_timeout_s", settings.warm_up_timeout, 0.1, 86'400);
@@ -248,8 +253,17 @@ AdapterSettings read_adapter_settings(const TomlTable& root, const TomlTable& po
   }
   if (settings.kind == PolicyKind::kPython) {
     settings.python = read_python(policy.get_table("python"));
+    const TomlTable versions = policy.get_table("versions");
+    for (const auto& [version, simulated] : cluster.policy.versions) {
+      settings.version_commands[version] =
+          versions.has_key(version) ? read_command(versions.get_table(version).get_table("python"))
+                                    : settings.python.command;
+    }
   } else if (settings.kind == PolicyKind::kOpenpi) {
     settings.openpi = read_openpi(root, policy, directory, cluster);
+    if (policy.has_key("versions")) {
+      policy.report_error("versions", "a brain cannot change the model of an openpi server");
+    }
     // The protocol has no batches, so a larger one would only hold back its first results.
     cluster.policy.max_batch = 1;
     cluster.policy.idle_mode = IdleMode::kHold;

@@ -84,6 +84,7 @@ struct AdapterSettings {
   PolicyKind kind = PolicyKind::kSimulated;
   PythonSettings python;
   OpenpiSettings openpi;
+  std::map<std::string, std::vector<std::string>> version_commands;  // Of a Python policy.
   bool operator==(const AdapterSettings&) const = default;
 };
 

@@ -74,6 +74,11 @@ struct ControlConfig {
   [[nodiscard]] double get_idle_rate_hz() const { return idle_rate_hz.value_or(rate_hz); }
 };
 
+// The effects of a defective simulated model on each input with a task, in the order of
+// InputEffect.
+inline const std::vector<std::string_view> kEffectNames = {"refuse", "nan",   "raise",
+                                                           "slow",   "crash", "hang"};
+
 // Batch time = get_mean_batch_time(size) * lognormal(jitter_sigma, mean 1), plus stalls.
 struct SimulatedPolicyConfig {
   Duration batch_base = 8ms;
@@ -86,6 +91,8 @@ struct SimulatedPolicyConfig {
   // Of the slow stage, if CacheConfig has one.
   Duration refresh_base{};
   Duration refresh_per_robot{};
+  Duration warm_up_time{};
+  std::optional<std::uint8_t> effect{};  // Index into kEffectNames.
 
   // `refresh_count` can be a mean. Below 1, it is the probability of one refresh.
   [[nodiscard]] Duration get_mean_refresh_time(double refresh_count) const {
@@ -135,6 +142,8 @@ struct PolicyConfig {
   IdleMode idle_mode = IdleMode::kRun;
   std::string model_version;  // Empty if the model has no name.
   std::optional<CacheConfig> cache{};
+  // Those that a rollout may name. Unless it is empty, it includes model_version.
+  std::map<std::string, SimulatedPolicyConfig> versions;
 };
 
 // What the brains and robots of one pool have in common.

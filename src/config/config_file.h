@@ -46,6 +46,19 @@ struct ConfigFile {
     other_adapters.erase(name);
     cluster.select_pool(name);
   }
+  // Makes the selected pool's policy that of `version`. Returns false if it lacks that version.
+  bool select_version(const std::string& version) {
+    if (const auto entry = cluster.policy.versions.find(version);
+        entry != cluster.policy.versions.end()) {
+      cluster.policy.model_version = version;
+      cluster.policy.simulated = entry->second;
+    }
+    if (const auto entry = adapter.version_commands.find(version);
+        entry != adapter.version_commands.end()) {
+      adapter.python.command = entry->second;
+    }
+    return cluster.policy.model_version == version;
+  }
   [[nodiscard]] std::filesystem::path get_secrets_directory() const {
     return path.parent_path() / server.secrets_directory;
   }

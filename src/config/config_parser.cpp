@@ -22,6 +22,7 @@ namespace {
 
 constexpr std::size_t kMaxReplicaCount = 9;
 constexpr std::size_t kMaxNamedPoolCount = 64;
+constexpr std::size_t kMaxVersionCount = 64;
 
 template <typename Value>
 void require_unique(std::set<Value>& seen_values, const Value& value, const TomlTable& table,
@@ -82,8 +83,47 @@ void read_simulated_policy(const TomlTable& table, SimulatedPolicyConfig& policy
   policy.jitter_sigma = table.get_number("jitter_sigma", policy.jitter_sigma, 0, 10);
   policy.stall_probability = table.get_number("stall_probability", policy.stall_probability, 0, 1);
   policy.stall = table.get_duration("stall_ms", policy.stall, 0, 1e7);
-  policy.refresh_base = table.get_duration("refresh_base_ms", {}, 0, 1e7);
-  policy.refresh_per_robot = table.get_duration("refresh_per_robot_ms", {}, 0, 1e7);
+  policy.refresh_base = table.get_duration("refresh_base_ms", policy.refresh_base, 0, 1e7);
+  policy.refresh_per_robot =
+      table.get_duration("refresh_per_robot_ms", policy.refresh_per_robot, 0, 1e7);
+  policy.warm_up_time = table.get_duration("warm_up_ms", policy.warm_up_time, 0, 1e7);
+  if (table.has_key("effect")) {
+    policy.effect = static_cast<std::uint8_t>(table.get_keyword_index("effect", 0, kEffectNames));
+  }
+}
+
+void check_version_name(const TomlTable& table, std::string_view key, const std::string& version) {
+  if (!is_valid_model_version(version)) {
+    table.report_error(
+        key, fmt::format("expected {}, found {}", kModelVersionSyntax, quote_toml_string(version)));
+  }
+}
+
+// Requires the rest of `policy`, from which each version inherits.
+void read_versions(const TomlTable& table, PolicyConfig& policy) {
+  const TomlTable versions = table.get_table("versions");
+  const std::vector<std::string> names = versions.get_keys();
+  if (names.empty()) {
+    return;
+  }
+  if (names.size() > kMaxVersionCount) {
+    return table.report_error("versions", fmt::format("expected at most {} versions, found {}",
+                                                      kMaxVersionCount, names.size()));
+  }
+  if (policy.model_version.empty()) {
+    table.report_error("version",
+                       "required key is missing: it names the model that brains start with");
+  }
+  for (const std::string& name : names) {
+    check_version_name(versions, name, name);
+    SimulatedPolicyConfig& simulated = policy.versions[name] = policy.simulated;
+    const TomlTable settings = versions.get_table(name).get_table("simulated");
+    read_simulated_policy(settings, simulated);
+    if (settings.has_key("batch_times_ms")) {
+      simulated.batch_times = read_batch_times(settings, policy.max_batch);
+    }
+  }
+  policy.versions.try_emplace(policy.model_version, policy.simulated);
 }
 
 JointSpecification read_joint(const TomlTable& table) {
@@ -104,13 +144,13 @@ JointSpecification read_joint(const TomlTable& table) {
 void read_policy(const TomlTable& table, PolicyConfig& policy) {
   policy.max_batch = table.get_integer("max_batch", policy.max_batch, 1, 4096);
   policy.model_version = table.get_string("version");
-  if (table.has_key("version") && !is_valid_model_version(policy.model_version)) {
-    table.report_error("version", fmt::format("expected {}, found {}", kModelVersionSyntax,
-                                              quote_toml_string(policy.model_version)));
+  if (table.has_key("version")) {
+    check_version_name(table, "version", policy.model_version);
   }
   policy.cache = read_cache_config(table, policy.max_batch);
   read_simulated_policy(table.get_table("simulated"), policy.simulated);
   policy.simulated.batch_times = read_batch_times(table.get_table("simulated"), policy.max_batch);
+  read_versions(table, policy);
   std::set<std::string> names;
   for (const TomlTable& joint_table : table.get_tables("joints")) {
     policy.joints.push_back(read_joint(joint_table));
@@ -153,6 +193,7 @@ void read_adapters(const TomlTable& root, ConfigFile& config) {
     const TomlTable policy =
         (name.empty() ? root : root.get_table("pools").get_table(name)).get_table("policy");
     config.adapter = read_adapter_settings(root, policy, config.path.parent_path(), config.cluster);
+    config.select_version(config.cluster.policy.model_version);
     has_real_policy |= config.adapter.kind != PolicyKind::kSimulated;
     if (!policy.has_key("kind") &&
         (!name.empty() || std::ranges::count(config.cluster.brains, "", &BrainConfig::pool) > 0)) {

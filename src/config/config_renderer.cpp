@@ -99,9 +99,23 @@ std::string render_refresh_times(const SimulatedPolicyConfig& simulated) {
                            to_milliseconds(simulated.refresh_per_robot));
 }
 
+std::string render_simulated(const SimulatedPolicyConfig& simulated) {
+  std::string text = fmt::format(
+      "batch_base_ms = {}\nper_robot_ms = {}\njitter_sigma = {}\nstall_probability = {}\n"
+      "stall_ms = {}\n",
+      to_milliseconds(simulated.batch_base), to_milliseconds(simulated.per_robot),
+      simulated.jitter_sigma, simulated.stall_probability, to_milliseconds(simulated.stall));
+  if (simulated.warm_up_time > 0ns) {
+    text += fmt::format("warm_up_ms = {}\n", to_milliseconds(simulated.warm_up_time));
+  }
+  if (simulated.effect) {
+    text += fmt::format("effect = \"{}\"\n", kEffectNames.at(*simulated.effect));
+  }
+  return text + render_refresh_times(simulated) + render_batch_times(simulated.batch_times);
+}
+
 // `prefix` is empty for the default pool, and "pools.NAME." for another.
 std::string render_policy(std::string_view prefix, const PolicyConfig& policy) {
-  const SimulatedPolicyConfig& simulated = policy.simulated;
   std::string text = fmt::format(
       R"(
 [{}policy]
@@ -111,20 +125,17 @@ max_batch = {}  # Robots in one call of the policy.
 
 # Batch time = (batch_base_ms + per_robot_ms * size) * lognormal jitter, plus occasional stalls.
 [{}policy.simulated]
-batch_base_ms = {}
-per_robot_ms = {}
-jitter_sigma = {}
-stall_probability = {}
-stall_ms = {}
 {}
 # One [[policy.joints]] table for each joint that the policy drives; none means the simulated arm.
 )",
       prefix, policy.max_batch,
       policy.model_version.empty() ? "" : fmt::format("version = \"{}\"\n", policy.model_version),
       render_cache_config(policy.cache), policy.idle_mode == IdleMode::kHold ? "" : "# ", prefix,
-      to_milliseconds(simulated.batch_base), to_milliseconds(simulated.per_robot),
-      simulated.jitter_sigma, simulated.stall_probability, to_milliseconds(simulated.stall),
-      render_refresh_times(simulated) + render_batch_times(simulated.batch_times));
+      render_simulated(policy.simulated));
+  for (const auto& [version, simulated] : policy.versions) {
+    text += fmt::format("\n[{}policy.versions.\"{}\".simulated]\n{}", prefix, version,
+                        render_simulated(simulated));
+  }
   for (const JointSpecification& joint : policy.joints) {
     text += render_joint(prefix, joint);
   }

@@ -116,10 +116,11 @@ class BrainServer {
       isolation.directories = {config_.file.get_secrets_directory(), options_.data_directory};
       std::erase(isolation.directories, std::filesystem::path());
     }
+    policies_.emplace(config_.file, brain.id, std::move(isolation));
     for (std::size_t index = 0; index < brain.worker_count; ++index) {
-      auto policy = create_policy(config_.file, brain.id, index, isolation);
-      RETURN_IF_ERROR(policy);
-      options.policies.push_back(*std::move(policy));
+      options.policies.push_back(std::make_unique<ReplaceablePolicy>(
+          cluster_->policy.model_version,
+          std::bind_front(&PolicyFactory::create_policy, &*policies_, index)));
     }
     options.decoding_limits = get_decoding_limits(config_.file, brain.id);
     options.submit_ledger_requests =
@@ -304,7 +305,8 @@ class BrainServer {
   }
 
   Result<> apply_config(ServerConfig config) {
-    RETURN_IF_ERROR(check_reloadable(config_, config, options_.brain_id));
+    RETURN_IF_ERROR(
+        check_reloadable(config_, config, options_.brain_id, chunks_->get_status().model_version));
     RETURN_IF_ERROR(load_certificate(config.file));
     inherit_endpoints(*cluster_, config.file.cluster);
     config_ = std::move(config);
@@ -319,6 +321,7 @@ class BrainServer {
     cluster_ = std::make_shared<const ClusterConfig>(config_.file.cluster);
     set_log_level(config_.file.server.log_level);
     ledger_.update_config(cluster_, config_.file.server.peer_timeout);
+    policies_->update_config(config_.file);
     chunks_->update_config(cluster_);
     api_.update_config(cluster_);
     api_.update_tokens(config_.tokens);
@@ -358,6 +361,7 @@ class BrainServer {
                                   }};
   std::optional<proto::ClusterDescription> description_;  // Rendered on the first query.
   std::optional<ClusterPoller> poller_;
+  std::optional<PolicyFactory> policies_;
   std::optional<DrainController> drain_;
   std::optional<ChunkService> chunks_;  // Last, so that its threads stop first.
 };

@@ -3,7 +3,6 @@
 #include <pthread.h>
 
 #include "brain/batch_plans.h"
-#include "server/policy_factory.h"
 #include "server/required_thread.h"
 #include "support/common/check.h"
 #include "support/common/process.h"
@@ -116,7 +115,7 @@ void ChunkService::post_ledger_response(std::uint64_t request_id, proto::LedgerR
 void ChunkService::update_config(const std::shared_ptr<const ClusterConfig>& config) {
   const std::lock_guard lock(mutex_);
   for (Worker& worker : workers_) {
-    update_policy(*worker.policy, *config);
+    worker.policy->update_config(config->policy);
   }
   set_dscp(config->control.dscp);
   core_.update_config(read_brain_clock(), config);
@@ -155,6 +154,18 @@ void ChunkService::start_batch(std::size_t worker_index, std::vector<PolicyInput
 
 void ChunkService::submit_ledger_request(std::uint64_t request_id, proto::LedgerRequest request) {
   requests_.emplace_back(request_id, std::move(request));
+}
+
+void ChunkService::load_model(const std::string& version) {
+  for (Worker& worker : workers_) {
+    worker.policy->request_version(version);
+  }
+}
+
+void ChunkService::report_failure(BrainTime now, std::size_t worker_index, const Error& error) {
+  if (const ReplaceablePolicy& policy = *workers_[worker_index].policy; !policy.is_outdated()) {
+    core_.handle_worker_failure(now, worker_index, policy.was_terminated() ? "" : error.message);
+  }
 }
 
 void ChunkService::set_dscp(int dscp) {
@@ -246,10 +257,16 @@ void ChunkService::run_worker(std::size_t worker_index) {
       result = compute_batches(worker_index, kWarmUpRetryDelay + (read_brain_clock() - start_time));
     } else {
       const std::lock_guard lock(mutex_);
-      core_.handle_worker_failure(read_brain_clock(), worker_index);
+      report_failure(read_brain_clock(), worker_index, result.error());
     }
     if (is_stopping_) {
       return;
+    }
+    if (worker.policy->is_outdated()) {
+      log_event(LogLevel::kInfo, "model_loading",
+                {{"worker_index", static_cast<std::int64_t>(worker_index)},
+                 {"model_version", get_status().model_version}});
+      continue;
     }
     log_event(LogLevel::kError, "policy_failed",
               {{"worker_index", static_cast<std::int64_t>(worker_index)},
@@ -276,7 +293,7 @@ Result<std::optional<std::vector<PolicyInput>>> ChunkService::wait_for_batch(
       if (worker.take_batch()) {
         core_.handle_batch_completion(now, worker_index, health.error());
       }
-      core_.handle_worker_failure(now, worker_index);
+      report_failure(now, worker_index, health.error());
       finish_events(now);
       unlock_core(lock);
       return health.error();
@@ -287,6 +304,9 @@ Result<std::optional<std::vector<PolicyInput>>> ChunkService::wait_for_batch(
 Result<> ChunkService::compute_batches(std::size_t worker_index, Duration warm_up_time) {
   Worker& worker = workers_[worker_index];
   std::unique_lock lock(mutex_);
+  if (worker.policy->is_outdated()) {
+    return {};
+  }
   core_.handle_worker_ready(read_brain_clock(), worker_index, warm_up_time);
   finish_events(read_brain_clock());
   unlock_core(lock);

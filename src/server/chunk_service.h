@@ -15,6 +15,7 @@
 #include "config/key_revocations.h"
 #include "server/decoding_pool.h"
 #include "server/priority_mutex.h"
+#include "server/replaceable_policy.h"
 #include "server/shard_service.h"
 
 namespace fleetbrain {
@@ -27,7 +28,7 @@ struct ChunkServiceOptions {
   BrainId brain_id;
   ClusterSecrets cluster_secrets;
   std::unique_ptr<DatagramSocket> socket;
-  std::vector<std::unique_ptr<Policy>> policies;  // One per worker.
+  std::vector<std::unique_ptr<ReplaceablePolicy>> policies;  // One per worker.
   // Called on any of the service's threads, with its lock held. It must not block.
   std::function<void(LedgerRequests requests)> submit_ledger_requests;
   std::vector<MinKeyGeneration> min_key_generations;  // Apply until a site's leader answers.
@@ -53,7 +54,7 @@ class ChunkService final : private BrainEnvironment {
 
  private:
   struct Worker {
-    std::unique_ptr<Policy> policy;
+    std::unique_ptr<ReplaceablePolicy> policy;
     std::mutex mutex;  // Guards `batch`, and follows the core's.
     std::condition_variable wakeup;
     std::optional<std::vector<PolicyInput>> batch;
@@ -91,6 +92,7 @@ class ChunkService final : private BrainEnvironment {
     image_refusals_.emplace_back(robot_key, error.message);
   }
   void submit_ledger_request(std::uint64_t request_id, proto::LedgerRequest request) override;
+  void load_model(const std::string& version) override;
   void observe_quarantine(const QuarantineEvent& event) override { quarantines_.push_back(event); }
 
   void run_chunk_thread();
@@ -112,6 +114,8 @@ class ChunkService final : private BrainEnvironment {
   // These require `mutex_`.
   void handle_deferred_input(Inbox& inbox);
   void deliver_ledger_responses();
+  // For a worker without a batch.
+  void report_failure(BrainTime now, std::size_t worker_index, const Error& error);
   void publish_shard_settings();
   void update_capacity(BrainTime now);
   // Runs due timeouts, submits the ledger requests, and sets the timer. The

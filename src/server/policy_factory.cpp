@@ -18,10 +18,11 @@ void log_output(std::size_t worker_index, std::string_view text) {
             {{"worker_index", static_cast<std::int64_t>(worker_index)}, {"text", text}});
 }
 
-// Without the servers of other brains.
+// Without the servers of other brains, and the commands of other versions.
 AdapterSettings select_own_settings(AdapterSettings settings, BrainId brain_id) {
   std::erase_if(settings.openpi.servers,
                 [&](const auto& entry) { return entry.first != brain_id; });
+  settings.version_commands.clear();
   return settings;
 }
 
@@ -36,44 +37,50 @@ DecodingLimits get_decoding_limits(const ConfigFile& config, BrainId brain_id) {
                                  config.cluster.find_brain(brain_id)->worker_count);
 }
 
-Result<std::unique_ptr<Policy>> create_policy(const ConfigFile& config, BrainId brain_id,
-                                              std::size_t worker_index,
-                                              const IsolationSettings& isolation) {
-  const AdapterSettings& adapter = config.adapter;
+void PolicyFactory::update_config(const ConfigFile& config) {
+  const std::lock_guard lock(mutex_);
+  config_ = config;
+}
+
+Result<std::unique_ptr<Policy>> PolicyFactory::create_policy(std::size_t worker_index,
+                                                             const std::string& version) {
+  const std::lock_guard lock(mutex_);
+  if (!version.empty() && !config_.select_version(version)) {
+    return Error{"the configuration file no longer declares version " + version};
+  }
+  const AdapterSettings& adapter = config_.adapter;
   if (adapter.kind == PolicyKind::kPython) {
-    return {std::make_unique<PythonPolicy>(adapter.python, config.cluster,
-                                           config.path.parent_path(), brain_id, worker_index,
-                                           std::bind_front(log_output, worker_index), isolation,
-                                           get_decoding_limits(config, brain_id).max_batch_bytes)};
+    return {std::make_unique<PythonPolicy>(
+        adapter.python, config_.cluster, config_.path.parent_path(), brain_id_, worker_index,
+        std::bind_front(log_output, worker_index), isolation_,
+        get_decoding_limits(config_, brain_id_).max_batch_bytes)};
   }
   if (adapter.kind == PolicyKind::kOpenpi) {
     return {std::make_unique<OpenpiPolicy>(adapter.openpi,
-                                           adapter.openpi.servers.at(brain_id).at(worker_index),
-                                           config.cluster.policy.joints.size())};
+                                           adapter.openpi.servers.at(brain_id_).at(worker_index),
+                                           config_.cluster.policy.joints.size())};
   }
   const std::uint64_t random_seed = SecureRandom(generate_secret_key()).draw_integer();
-  return {std::make_unique<SimulatedPolicy>(config.cluster.policy.simulated, random_seed)};
+  return {std::make_unique<SimulatedPolicy>(config_.cluster.policy.simulated, random_seed)};
 }
 
-bool can_update_policy(const ConfigFile& old_config, const ConfigFile& new_config,
-                       BrainId brain_id) {
+bool can_update_policy(ConfigFile old_config, ConfigFile new_config, BrainId brain_id,
+                       const std::string& version) {
+  // A model without a name can get one.
+  if (!version.empty() &&
+      !(old_config.select_version(version) && new_config.select_version(version))) {
+    return false;
+  }
   // A Python policy is warmed up only for the batch sizes of the configuration that created it.
   if (old_config.adapter.kind == PolicyKind::kPython &&
       new_config.cluster.policy.max_batch > old_config.cluster.policy.max_batch) {
     return false;
   }
   return old_config.cluster.policy.cache == new_config.cluster.policy.cache &&
-         old_config.cluster.policy.model_version == new_config.cluster.policy.model_version &&
          select_own_settings(old_config.adapter, brain_id) ==
              select_own_settings(new_config.adapter, brain_id) &&
          (old_config.adapter.kind == PolicyKind::kSimulated ||
           old_config.cluster.policy.joints == new_config.cluster.policy.joints);
-}
-
-void update_policy(Policy& policy, const ClusterConfig& config) {
-  if (auto* simulated_policy = dynamic_cast<SimulatedPolicy*>(&policy)) {
-    simulated_policy->update_config(config.policy.simulated);
-  }
 }
 
 }  // namespace fleetbrain

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <memory>
+#include <mutex>
 
 #include "brain/brain_environment.h"
 #include "config/config_file.h"
@@ -13,16 +14,26 @@ namespace fleetbrain {
 // The simulated policy reads no image, so it gets no decoder.
 DecodingLimits get_decoding_limits(const ConfigFile& config, BrainId brain_id);
 
-// Creates the policy of one worker. Does not block: Policy::warm_up makes any connection.
-Result<std::unique_ptr<Policy>> create_policy(const ConfigFile& config, BrainId brain_id,
-                                              std::size_t worker_index,
-                                              const IsolationSettings& isolation);
+// Creates the workers' policies from the newest configuration. Thread-safe.
+class PolicyFactory {
+ public:
+  PolicyFactory(ConfigFile config, BrainId brain_id, IsolationSettings isolation)
+      : config_(std::move(config)), brain_id_(brain_id), isolation_(std::move(isolation)) {}
 
-// False if the policies that were created for `old_config` would have to be replaced.
-bool can_update_policy(const ConfigFile& old_config, const ConfigFile& new_config,
-                       BrainId brain_id);
+  void update_config(const ConfigFile& config);
+  // Does not block: Policy::warm_up makes any connection. An empty `version` is the file's.
+  Result<std::unique_ptr<Policy>> create_policy(std::size_t worker_index,
+                                                const std::string& version);
 
-// Applies the reloadable settings of `config`. May be called while the policy computes.
-void update_policy(Policy& policy, const ClusterConfig& config);
+ private:
+  std::mutex mutex_;
+  ConfigFile config_;
+  BrainId brain_id_;
+  IsolationSettings isolation_;
+};
+
+// False if the policies of `version` that were created for `old_config` would have to be replaced.
+bool can_update_policy(ConfigFile old_config, ConfigFile new_config, BrainId brain_id,
+                       const std::string& version);
 
 }  // namespace fleetbrain

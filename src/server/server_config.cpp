@@ -151,7 +151,7 @@ Result<> check_own_names(const ClusterConfig& cluster, const BrainConfig& brain)
 }
 
 Result<> check_reloadable(const ServerConfig& old_config, const ServerConfig& new_config,
-                          BrainId brain_id) {
+                          BrainId brain_id, const std::string& model_version) {
   const BrainConfig& old_brain = *old_config.file.cluster.find_brain(brain_id);
   const BrainConfig* new_brain = new_config.file.cluster.find_brain(brain_id);
   if (new_brain == nullptr) {
@@ -168,7 +168,7 @@ Result<> check_reloadable(const ServerConfig& old_config, const ServerConfig& ne
   if (new_brain->pool != old_brain.pool) {
     return Error{fmt::format("a change to the pool of brain {} needs a restart", brain_id.value)};
   }
-  if (!can_update_policy(old_config.file, new_config.file, brain_id)) {
+  if (!can_update_policy(old_config.file, new_config.file, brain_id, model_version)) {
     return Error{
         "a change to the kind, version, settings, servers or joints of the policy, or a higher "
         "max_batch of a Python policy, needs a restart"};

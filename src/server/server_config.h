@@ -45,8 +45,8 @@ Result<ServerConfig> add_server_secrets(Result<ConfigFile> file, const ConfigSou
 // Fails unless each host name of `brain` has resolved to an address that other machines can use.
 Result<> check_own_names(const ClusterConfig& cluster, const BrainConfig& brain);
 
-// Fails if a running brain cannot change from `old_config` to `new_config`.
+// Fails if a brain that runs `model_version` cannot change from `old_config` to `new_config`.
 Result<> check_reloadable(const ServerConfig& old_config, const ServerConfig& new_config,
-                          BrainId brain_id);
+                          BrainId brain_id, const std::string& model_version = {});
 
 }  // namespace fleetbrain

@@ -41,7 +41,7 @@ void add_timing_metrics(const ServerStatus& status, const ClusterConfig& config,
   const BrainTimings& timings = status.brain.timings;
   const BrainConfig* brain = config.find_brain(status.brain_id);
   const Labels labels = make_owner_labels(brain != nullptr ? brain->zone : "", config.pool_name,
-                                          config.policy.model_version);
+                                          status.brain.model_version);
   for (const auto& [site_id, parts] : timings.sites) {
     add_chunk_parts(parts, extend_labels(labels, {{"site", get_site_label(config, site_id)}}),
                     list);

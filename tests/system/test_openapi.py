@@ -13,7 +13,7 @@ from local_cluster import SOURCE_DIRECTORY, LocalCluster, wait_until
 
 SPECIFICATION = yaml.safe_load((SOURCE_DIRECTORY / "docs/openapi.yaml").read_text())
 ROLES = ["metrics", "read", "submit", "admin"]
-PATH_VALUES = {"site": "north", "id": "missing", "robot": 999, "group": "wave"}
+PATH_VALUES = {"site": "north", "id": "missing", "robot": 999, "group": "wave", "pool": "default"}
 
 
 def expand_references(value: Any) -> Any:
@@ -38,6 +38,8 @@ def list_operations() -> Iterator[dict[str, Any]]:
 OPERATIONS = {operation["operationId"]: operation for operation in list_operations()}
 CLUSTER_OPERATION_NAMES = {name for name, operation in OPERATIONS.items()
                            if "cluster" in operation.get("tags", [])}
+MODEL_OPERATION_NAMES = {name for name, operation in OPERATIONS.items()
+                         if "model" in operation.get("tags", [])}
 
 
 def validate(value: Any, schema: dict[str, Any]) -> None:
@@ -120,8 +122,9 @@ def list_optional_fields(value: Any) -> set[str]:
 def test_response_schemas_require_each_field_that_is_always_present() -> None:
     contents = [response["content"] for operation in OPERATIONS.values()
                 for response in operation["responses"].values()]
-    assert list_optional_fields(contents) == {"link", "timeline", "unassignable_reason",
-                                              "approximate", "possible_repeat"}
+    assert list_optional_fields(contents) == {
+        "link", "timeline", "unassignable_reason", "approximate", "possible_repeat", "model",
+        "model_versions"}
 
 
 def call_task_operations(client: CheckedClient) -> None:
@@ -183,7 +186,7 @@ def test_every_operation_matches_its_schemas(create_cluster: Callable[..., Local
     client.call("purgeTasks", {"ids": ["a"]}, reason="test")
     assert client.call("readAuditLog")["entries"]
     assert {name for name, status in client.statuses
-            if status == 200} == OPERATIONS.keys() - CLUSTER_OPERATION_NAMES
+            if status == 200} == OPERATIONS.keys() - CLUSTER_OPERATION_NAMES - MODEL_OPERATION_NAMES
 
     cluster.stop_brain(1)
     cluster.stop_brain(2)
@@ -209,3 +212,26 @@ def test_cluster_operations_match_their_schemas(cluster: LocalCluster) -> None:
     client.call("checkReadiness", expected_status=503)
     assert not client.call("resumeBrain")["draining"]
     assert {name for name, _ in client.statuses} == CLUSTER_OPERATION_NAMES
+
+
+def test_model_operations_match_their_schemas(cluster: LocalCluster) -> None:
+    client = CheckedClient(cluster)
+    client.call("compareModels", expected_status=409)
+    client.call("startRollout", {"version": "v2"}, 400, pool="missing")
+    cluster.edit_config('kind = "simulated"',
+                        'kind = "simulated"\nversion = "v1"\nversions.v2 = {}')
+    cluster.run_command("config", "reload")
+    with FleetRun(cluster, "north", robot_count=4, duration_s=600, tasks_per_robot_hour=900):
+        body = {"version": "v2", "stages": [{"percent": 50, "hold": True}, {"percent": 100}],
+                "robots": [{"site": "north", "robot": 0}], "max_slowdown_percent": 10_000}
+        wait_until(lambda: client.send_request("startRollout", body)[0] == 200)
+        client.call("startRollout", {"version": "v1"}, 409)
+        assert client.call("approveRollout", {"id": 1, "stage": 0})["rollout"]["stage"] == 1
+        wait_until(lambda: client.call("compareModels")["candidate"]["cycle_s"])
+        assert client.call("getSiteStatus")["pools"][0]["model"]["rollout"]
+        pick = client.call("readPicks")["picks"][-1]
+        assert pick["model_versions"] and client.call("readEvents")["events"][-1]["model_versions"]
+        assert client.call("getTask", id=pick["task_id"])["attempts"][-1]["model_versions"]
+        client.call("rollBackModel", {"version": "v2"})
+        wait_until(lambda: client.call("getModel")["rollout"]["state"] == "rolled_back")
+    assert {name for name, status in client.statuses if status == 200} >= MODEL_OPERATION_NAMES

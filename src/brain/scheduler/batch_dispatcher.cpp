@@ -92,7 +92,7 @@ void BatchDispatcher::handle_batch_completion(BrainTime now, std::size_t worker_
       state_.queue.take_request(key).input = {};
     }
   }
-  check_outputs(now, batch, chunks);
+  check_outputs(now, batch, chunks, faults);
   if (batch.has_changed_speed) {
     state_.update_plan(now);
     evict_robots(now, stale_requests);
@@ -132,7 +132,8 @@ void BatchDispatcher::evict_robots(BrainTime now, std::vector<RequestContext>& r
 }
 
 void BatchDispatcher::check_outputs(BrainTime now, const FinishedBatch& batch,
-                                    const Result<std::vector<PolicyChunk>>& chunks) {
+                                    const Result<std::vector<PolicyChunk>>& chunks,
+                                    std::span<const InputFault> faults) {
   const std::size_t worker_index = batch.worker_index;
   if (batch.kind == BatchKind::kCalibration && batch.size > 0 && has_valid_chunk_.front()) {
     state_.outputs.record_calibration(
@@ -148,6 +149,8 @@ void BatchDispatcher::check_outputs(BrainTime now, const FinishedBatch& batch,
       is_usable[index] = stamps_[index]->error.empty();
     }
   }
+  state_.canary.record_batch(batch, chunks ? Result<>() : chunks.error(), faults,
+                             std::ranges::count(is_usable, true) > 0);
   calibration_.handle_finished_batch(now, batch, is_usable);
   if (batch.has_task) {
     task_calibration_.handle_finished_batch(now, batch, is_usable);
@@ -367,8 +370,7 @@ void BatchDispatcher::start_batch(BrainTime now, std::size_t worker_index, bool 
 
 void BatchDispatcher::calibrate_if_idle(BrainTime now) {
   if (state_.outputs.retry_workers(now)) {
-    calibration_.drop_input();
-    task_calibration_.drop_input();
+    drop_calibration_inputs();
   }
   const bool is_holding =
       state_.policy.idle_mode == IdleMode::kHold &&

@@ -20,6 +20,11 @@ class BatchDispatcher {
   void handle_batch_completion(BrainTime now, std::size_t worker_index,
                                const Result<std::vector<PolicyChunk>>& chunks,
                                Duration delivery_delay, std::span<const InputFault> faults);
+  // They hold the state of the policy that has accepted them.
+  void drop_calibration_inputs() {
+    calibration_.drop_input();
+    task_calibration_.drop_input();
+  }
 
  private:
   // Chooses batch_robots_ from the queue. Returns true if the batch is a trial.
@@ -34,7 +39,8 @@ class BatchDispatcher {
   void evict_robots(BrainTime now, std::vector<RequestContext>& refused_requests);
   // Call it after the chunks are stamped. It can start a calibration on the batch's worker.
   void check_outputs(BrainTime now, const FinishedBatch& batch,
-                     const Result<std::vector<PolicyChunk>>& chunks);
+                     const Result<std::vector<PolicyChunk>>& chunks,
+                     std::span<const InputFault> faults);
   void start_calibration(BrainTime now);
   // Without a calibration input, the batch is empty.
   void start_calibration_batch(BrainTime now, std::size_t worker_index, bool has_task = false);

@@ -35,9 +35,38 @@ void ChunkScheduler::update_config(const ClusterConfig& config) {
   state_.isolation.update_config(config.control);
   state_.workers.update_config(config);
   state_.caches.update_config(config);
-  state_.timings.set_model_version(config.policy.model_version);
   replies_.update_config(config);
   intake_.update_config(config);
+}
+
+void ChunkScheduler::replace_model(const std::string& version) {
+  set_model_version(version);
+  state_.canary.start_version(state_.workers.get_cost_model(),
+                              from_seconds(1 / state_.admission.get_control().rate_hz));
+  state_.workers.reset_workers();
+  state_.outputs.clear_evidence();
+  state_.example_time = {};
+  dispatcher_.drop_calibration_inputs();
+}
+
+std::string ChunkScheduler::take_model_fault(BrainTime now) {
+  std::string fault = state_.canary.take_fault();
+  if (fault.empty() && state_.workers.count_usable_workers(now) <
+                           state_.workers.count_workers(WorkerState::kReady)) {
+    fault = state_.workers.is_policy_too_slow() ? "is too slow for the horizon" : "hung in a batch";
+  }
+  return fault;
+}
+
+ModelUsage ChunkScheduler::get_model_usage() const {
+  const std::vector<RobotService*>& robots = state_.admission.get_robots();
+  return {.robot_count = robots.size(),
+          .has_task = std::ranges::any_of(
+              robots,
+              [](const RobotService* robot) { return robot->demand.shed_rank == ShedRank::kTask; }),
+          .has_running_batch = state_.workers.has_running_batch(),
+          .has_served = state_.counters.chunk_count > 0,
+          .is_loaded = state_.workers.count_workers(WorkerState::kStarting) == 0};
 }
 
 void ChunkScheduler::exclude_pause(Duration duration) {

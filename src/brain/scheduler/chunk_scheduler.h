@@ -1,5 +1,6 @@
 #pragma once
 
+#include "brain/model_switch.h"
 #include "brain/scheduler/batch_dispatcher.h"
 #include "brain/scheduler/chunk_rate_meter.h"
 #include "brain/scheduler/request_intake.h"
@@ -18,6 +19,14 @@ class ChunkScheduler {
   void set_driver_limits(const DriverLimits& limits) {
     state_.workers.set_driver_limits(decoding_.get_meter().restrict_limits(limits));
   }
+  void set_model_version(const std::string& version) { state_.timings.set_model_version(version); }
+  // Forgets all that it knows of the workers, which now load `version`. Requires that no batch
+  // runs.
+  void replace_model(const std::string& version);
+  // As CanaryMonitor::take_fault, and also for a hang.
+  std::string take_model_fault(BrainTime now);
+  [[nodiscard]] ModelUsage get_model_usage() const;
+  [[nodiscard]] const CanaryMonitor& get_canary() const { return state_.canary; }
   // The whole process was stopped for `duration`.
   void exclude_pause(Duration duration);
 

@@ -135,7 +135,7 @@ void FaultIsolation::handle_failed_input(BrainTime now, const FinishedBatch& bat
                                          const RequestContext& request, const std::string& cause) {
   InputRecord& record = records_[request.robot_key];
   const bool is_trial = batch.is_trial() && record.state != InputState::kTrusted;
-  const bool is_excused = calibration_failure_time_ > batch.start_time ||
+  const bool is_excused = is_excusing_ || calibration_failure_time_ > batch.start_time ||
                           (batch.verdict == BatchVerdict::kInterrupted &&
                            (++record.interruption_count <= kMaxInterruptionCount || !is_trial));
   record.record_failure(now, request, /*is_blamed=*/!is_excused);
@@ -168,7 +168,7 @@ void FaultIsolation::handle_slow_input(BrainTime now, const FinishedBatch& batch
     if (!batch.is_trial()) {
       record.end_trial();
     }
-  } else if (batch.kind == BatchKind::kTimedTrial) {
+  } else if (batch.kind == BatchKind::kTimedTrial && !is_excusing_) {
     // Two consecutive stalls also fail a timed trial, so the first quarantine lasts one period.
     start_quarantine(now, request, record.quarantine.duration == 0s ? 0ns : batch.duration,
                      "the policy took " + std::to_string(batch.duration / 1ms) +

@@ -26,6 +26,8 @@ class FaultIsolation {
       : environment_(environment),
         process_number_(static_cast<std::uint32_t>(random_value % 255) + 1) {}
   void update_config(const ControlConfig& control) { control_ = control; }
+  // While the model itself is on trial, a failure quarantines no robot.
+  void set_excusing(bool is_excusing) { is_excusing_ = is_excusing; }
 
   // Call it for each request. Takes over the IsolationState of a previous owner, or of this brain
   // before a restart, and requires a trial of the first task after a failure with a task.
@@ -94,6 +96,7 @@ class FaultIsolation {
   std::uint32_t process_number_;
   ControlConfig control_;
   std::map<RobotKey, InputRecord> records_;
+  bool is_excusing_ = false;
   bool had_failed_trial_task_ = false;
   BrainTime calibration_failure_time_ = BrainTime::min();
   // The fraction of inputs with an overrun that the robot's next input did not repeat.

@@ -27,6 +27,7 @@ class OutputMonitor {
   // A policy with memory can reject a replayed input, so a corrupt worker is tried again after a
   // backoff. Returns true if one is: the known good inputs must then be dropped.
   bool retry_workers(BrainTime now);
+  void clear_evidence() { evidence_.clear(); }
   // Empty unless a worker is corrupt.
   [[nodiscard]] std::string describe_corruption() const;
 

@@ -3,6 +3,7 @@
 #include "brain/brain_status.h"
 #include "brain/robot_table.h"
 #include "brain/scheduler/cache_table.h"
+#include "brain/scheduler/canary_monitor.h"
 #include "brain/scheduler/fault_isolation.h"
 #include "brain/scheduler/input_pool.h"
 #include "brain/scheduler/output_monitor.h"
@@ -24,6 +25,7 @@ struct SchedulerState {
   WorkerPool workers;
   OutputMonitor outputs{workers};
   CacheTable caches{workers};
+  CanaryMonitor canary;
   RequestQueue queue;
   RequestPlanner planner{admission, workers, queue};
   InputPool input_pool;

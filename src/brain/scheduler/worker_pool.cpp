@@ -42,6 +42,13 @@ void WorkerPool::update_config(const ClusterConfig& config) {
   update_max_batch_size();
 }
 
+void WorkerPool::reset_workers() {
+  std::ranges::fill(workers_, Worker{});
+  timely_requests_ = {};
+  cost_model_ = {};
+  update_max_batch_size();
+}
+
 void WorkerPool::mark_ready(BrainTime now, std::size_t worker_index, Duration warm_up_time) {
   // A warm-up is not timed, so it shows nothing about the speed of a brain that has run no batch.
   const FinishedRun warm_up{.finish_time = now, .was_timely = cost_model_.has_samples()};

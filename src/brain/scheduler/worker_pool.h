@@ -33,6 +33,12 @@ class WorkerPool {
   void update_config(const ClusterConfig& config);
   void set_driver_limits(const DriverLimits& limits) { driver_limits_ = limits; }
   void mark_ready(BrainTime now, std::size_t worker_index, Duration warm_up_time = {});
+  // For another model: every worker is kStarting again, and the batch time is unknown.
+  void reset_workers();
+  [[nodiscard]] bool has_running_batch() const {
+    return std::ranges::any_of(workers_,
+                               [](const Worker& worker) { return worker.batch.has_value(); });
+  }
   // kDown during a batch says that the worker was ended from outside.
   void set_state(std::size_t worker_index, WorkerState state) {
     workers_.at(worker_index).state = state;

@@ -28,7 +28,6 @@ void LedgerLink::update_config(const ClusterConfig& config) {
   std::erase_if(sites_, [&](const auto& site) { return config.find_site(site.first) == nullptr; });
   joint_fingerprint_ = compute_joint_fingerprint(config.policy.joints, config.pool_name);
   pool_ = config.pool_name;
-  model_version_ = config.policy.model_version;
   site_selector_.update_config(restrict_to_pool(config, pool_), brain_id_);
   for (const SiteConfig& site : config.sites) {
     sites_[site.id].calls.set_brain_count(site_selector_.get_subset_size(site.id));
@@ -137,7 +136,6 @@ proto::LoadReport LedgerLink::count_robots(BrainTime now, const BrainStatus& sta
   report.set_send_time_ns(to_nanoseconds(now));
   report.set_joint_fingerprint(joint_fingerprint_);
   report.set_pool(pool_);
-  report.set_model_version(model_version_);
   report.set_can_serve(status.can_serve);
   report.set_is_draining(status.is_draining);
   report.set_capacity_hz(static_cast<float>(status.capacity_hz));
@@ -191,6 +189,7 @@ void LedgerLink::send_load_reports(BrainTime now, const BrainStatus& status,
       }
     }
     isolation_.report_quarantines(now, site_id, report);
+    models_.annotate_report(now, site_id, report);
     site_selector_.annotate_report(now, site_id, report);
     submit_request(now, {.site_id = site_id}, std::move(request));
   }
@@ -266,6 +265,9 @@ void LedgerLink::handle_report_reply(BrainTime now, std::uint64_t request_id, Si
         robot->service.evacuation_end_time = now + kEvacuationLifetime;
       }
     }
+  }
+  if (reply.has_model()) {
+    models_.handle_directive(now, site_id, reply.model());
   }
   // Version 0 is the empty list, which replaces a restored one.
   if (reply.revocation_version() != site.revocation_version || site.revocation_version == 0) {

@@ -4,6 +4,7 @@
 
 #include "brain/brain_environment.h"
 #include "brain/brain_status.h"
+#include "brain/model_switch.h"
 #include "brain/robot_table.h"
 #include "brain/scheduler/fault_isolation.h"
 #include "brain/transport/call_window.h"
@@ -17,11 +18,12 @@ namespace fleetbrain {
 class LedgerLink {
  public:
   LedgerLink(BrainId brain_id, ShardLink& channels, RobotTable& robots, FaultIsolation& isolation,
-             BrainEnvironment& environment)
+             ModelSwitch& models, BrainEnvironment& environment)
       : brain_id_(brain_id),
         channels_(channels),
         robots_(robots),
         isolation_(isolation),
+        models_(models),
         environment_(environment) {}
 
   void update_config(const ClusterConfig& config);
@@ -82,11 +84,11 @@ class LedgerLink {
   BrainId brain_id_;
   std::uint64_t joint_fingerprint_ = 0;
   std::string pool_;
-  std::string model_version_;
   double nominal_rate_hz_ = 0;
   ShardLink& channels_;
   RobotTable& robots_;
   FaultIsolation& isolation_;
+  ModelSwitch& models_;
   BrainEnvironment& environment_;
   SiteSelector site_selector_;
   std::map<SiteId, Site> sites_;

@@ -32,6 +32,9 @@ class PoolPlacements {
                                      const FailureReport& failure_report) {
     return get_placement(robot_id).decide_placement(now, robot_id, failure_report);
   }
+  void set_version_goal(RobotId robot_id, VersionGoal goal) {
+    get_placement(robot_id).set_version_goal(robot_id, std::move(goal));
+  }
   BrainView* find_owner(BrainTime now, RobotId robot_id) {
     return get_placement(robot_id).find_owner(now, robot_id);
   }

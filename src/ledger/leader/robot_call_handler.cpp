@@ -78,8 +78,8 @@ bool can_wake_up(const proto::SyncRequest& sync) {
 bool has_change(const proto::RobotOperation& operation) {
   return !operation.outcomes().empty() || operation.has_lease_change() ||
          operation.has_started_attempt() || operation.has_release() || operation.claims_task() ||
-         operation.has_report() || !operation.labels().empty() ||
-         !operation.traced_attempts().empty();
+         operation.has_report() || !operation.model_version().empty() ||
+         !operation.labels().empty() || !operation.traced_attempts().empty();
 }
 
 // For a robot that has booted before the cluster had named pools.
@@ -99,8 +99,13 @@ void plan_pool_label(const LeaderContext& context, proto::RobotOperation& operat
 }  // namespace
 
 RobotCallHandler::RobotCallHandler(LeaderContext& context, AttemptTimers& timers,
-                                   FleetMonitor& monitor, TaskDispatcher& dispatcher)
-    : context_(context), timers_(timers), monitor_(monitor), dispatcher_(dispatcher) {
+                                   FleetMonitor& monitor, TaskDispatcher& dispatcher,
+                                   RolloutController& rollouts)
+    : context_(context),
+      timers_(timers),
+      monitor_(monitor),
+      dispatcher_(dispatcher),
+      rollouts_(rollouts) {
   for (const auto& entry : context.state.get_robots().get_robots()) {
     mirror_leases(context.start_time, context, entry.first);
   }
@@ -167,6 +172,7 @@ void RobotCallHandler::handle_boot(BrainTime now, const proto::RobotCall& call,
                                              fmt::format("pool={} needs ledger_version=5", pool)));
   }
   context_.placement.set_robot_pool(now, robot_id, pool);
+  rollouts_.set_version_goal(now, robot_id, pool, /*task=*/nullptr);
   proto::Operation operation;
   proto::BootOperation& boot = *operation.mutable_boot_robot();
   boot.set_robot_id(robot_id.value);
@@ -200,8 +206,13 @@ void RobotCallHandler::handle_sync(BrainTime now, const proto::RobotCall& call,
     sync_id = sync.sync_id();
     monitor_.record_sync(now, robot_id, sync);
     dispatcher_.record_sync(call);
+    const proto::Task* task = context_.state.get_tasks().find_robot_task(robot_id);
+    task = task != nullptr && !has_outcome(sync, get_attempt_key(*task)) ? task : nullptr;
+    rollouts_.set_version_goal(now, robot_id,
+                               context_.state.get_robots().get_robot(robot_id).pool(), task);
     advice.moves_to_standby = plan_sync_leases(now, context_, call, plan);
-    plan_attempt(now, sync, plan);
+    plan_attempt(now, sync, advice.moves_to_standby, plan);
+    rollouts_.plan_model_version(now, task, plan);
     plan_pool_label(context_, plan);
     advice.has_waiting_task = can_wake_up(sync) && dispatcher_.plan_wake_up(now, robot_id);
   }
@@ -253,7 +264,7 @@ void RobotCallHandler::plan_outcomes(const proto::SyncRequest& sync, bool is_cur
   }
 }
 
-void RobotCallHandler::plan_attempt(BrainTime now, const proto::SyncRequest& sync,
+void RobotCallHandler::plan_attempt(BrainTime now, const proto::SyncRequest& sync, bool is_moving,
                                     proto::RobotOperation& operation) {
   const RobotId robot_id{operation.robot_id()};
   const proto::Task* task = context_.state.get_tasks().find_robot_task(robot_id);
@@ -274,7 +285,7 @@ void RobotCallHandler::plan_attempt(BrainTime now, const proto::SyncRequest& syn
   }
   const bool is_idle = !sync.has_current_attempt() || has_outcome(sync, sync.current_attempt());
   if (plan_report(context_, sync, operation) && is_free && is_idle && is_cloud(sync) &&
-      sync.accepts_task()) {
+      sync.accepts_task() && !rollouts_.delays_claim(now, robot_id, is_moving)) {
     dispatcher_.plan_claim(now, compute_link_pressure(sync.link()), operation);
   }
 }

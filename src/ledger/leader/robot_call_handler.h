@@ -7,6 +7,7 @@
 #include "ledger/leader/attempt_timers.h"
 #include "ledger/leader/fleet_monitor.h"
 #include "ledger/leader/leader_context.h"
+#include "ledger/leader/rollout_controller.h"
 #include "ledger/leader/task_dispatcher.h"
 
 namespace fleetbrain {
@@ -19,7 +20,7 @@ namespace fleetbrain {
 class RobotCallHandler {
  public:
   RobotCallHandler(LeaderContext& context, AttemptTimers& timers, FleetMonitor& monitor,
-                   TaskDispatcher& dispatcher);
+                   TaskDispatcher& dispatcher, RolloutController& rollouts);
 
   void handle_call(BrainTime now, const proto::RobotCall& call, LedgerCallback callback);
 
@@ -42,7 +43,7 @@ class RobotCallHandler {
 
   void handle_boot(BrainTime now, const proto::RobotCall& call, LedgerCallback callback);
   void handle_sync(BrainTime now, const proto::RobotCall& call, LedgerCallback callback);
-  void plan_attempt(BrainTime now, const proto::SyncRequest& sync,
+  void plan_attempt(BrainTime now, const proto::SyncRequest& sync, bool is_moving,
                     proto::RobotOperation& operation);
   [[nodiscard]] bool accepts_outcomes(const proto::RobotCall& call) const;
   void plan_outcomes(const proto::SyncRequest& sync, bool is_current_boot,
@@ -66,6 +67,7 @@ class RobotCallHandler {
   AttemptTimers& timers_;
   FleetMonitor& monitor_;
   TaskDispatcher& dispatcher_;
+  RolloutController& rollouts_;
   std::unordered_map<RobotId, Session> sessions_;
 };
 

@@ -41,7 +41,7 @@ SiteLeader::SiteLeader(BrainTime now, std::uint64_t term,
                .placement = PoolPlacements(now, config, site_id, random_seed)},
       timers_(context_),
       monitor_(context_, quarantines_, dispatcher_),
-      robots_(context_, timers_, monitor_, dispatcher_),
+      robots_(context_, timers_, monitor_, dispatcher_, rollouts_),
       feed_reader_(state),
       sweep_time_(now) {
   context_.commands.raise_ledger_version(now, config->tasks);
@@ -111,6 +111,7 @@ void SiteLeader::handle_load_report(BrainTime now, const proto::LoadReport& repo
     reply = context_.placement.handle_load_report(now, report);
   }
   quarantines_.exchange_quarantines(now, context_.state.get_robots(), report, reply);
+  rollouts_.exchange_rollout(now, report, reply);
   reply.set_revocation_version(context_.state.get_history().get_record().revocation_version());
   if (reply.revocation_version() != report.revocation_version()) {
     for (const auto& [robot_id, key_generation] : context_.state.get_robots().get_revocations()) {
@@ -154,6 +155,9 @@ void SiteLeader::handle_client_request(BrainTime now, const LedgerRequest& reque
       return resolve_task(now, request, std::move(callback));
     case LedgerRequest::kSetRobotAccess:
       return set_robot_access(now, request, std::move(callback));
+    case LedgerRequest::kChangeModel:
+      return rollouts_.change_model(now, request.change_model(), make_operation(request),
+                                    std::move(callback));
     case LedgerRequest::kRecordAction:
       return record_action(request, std::move(callback));
     case LedgerRequest::kListExpiredTasks:
@@ -429,10 +433,13 @@ LedgerResponse SiteLeader::read_state(BrainTime now, const LedgerRequest& reques
     case LedgerRequest::kGetSiteStatus:
       *response.mutable_site_status() =
           monitor_.get_site_status(now, request.get_site_status().sample_count());
+      rollouts_.annotate_status(now, *response.mutable_site_status());
       if (request.get_site_status().includes_timings()) {
         monitor_.describe_timings(now, *response.mutable_site_status());
       }
       return response;
+    case LedgerRequest::kGetModel:
+      return rollouts_.read_model(now, request.get_model());
     case LedgerRequest::kListRobots:
       *response.mutable_robot_page() = monitor_.list_robots(now, request.list_robots());
       return response;

@@ -49,6 +49,7 @@ class SiteLeader {
   QuarantineList quarantines_;
   TaskDispatcher dispatcher_{context_, quarantines_};
   FleetMonitor monitor_;
+  RolloutController rollouts_{context_};
   RobotCallHandler robots_;
   FeedReader feed_reader_;
   BrainTime sweep_time_;

@@ -41,9 +41,10 @@ const BrainView* draw_target(BrainTime now, const PoolView& pool, const JointCom
         !pool.get_zones()[brain.zone_index].is_evacuating() &&
         (is_urgent ? is_valid_pair(source, brain) : brain.zone_index == source.zone_index);
     if (is_eligible && cost < level && health <= worst_health && brain.id != excluded &&
-        joints.is_compatible(brain) && exceeds_hysteresis(pool, source, brain, is_urgent)) {
-      const bool is_risky =
-          health != BrainHealth::kHealthy || rank_shared_domains(source, brain) > 0;
+        (is_urgent ? joints.is_compatible(brain) : joints.is_preferred(brain)) &&
+        exceeds_hysteresis(pool, source, brain, is_urgent)) {
+      const bool is_risky = health != BrainHealth::kHealthy ||
+                            rank_shared_domains(source, brain) > 0 || !joints.is_preferred(brain);
       const double weight =
           (level - cost) * brain.capacity_hz * (is_risky ? kRiskyTargetWeight : 1);
       total_weight += weight;

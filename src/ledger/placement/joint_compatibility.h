@@ -8,7 +8,8 @@
 namespace fleetbrain {
 
 // Which policy.joints match one boot of a robot, as inferred from the brains that have served or
-// refused it. Brains before release 0.4.0 all report the fingerprint 0.
+// refused it. Brains before release 0.4.0 all report the fingerprint 0. Among the compatible
+// brains, the robot prefers those with its model version.
 class JointCompatibility {
  public:
   void record_match(const BrainView& brain) {
@@ -35,6 +36,21 @@ class JointCompatibility {
                ? fingerprint == matching_fingerprint_
                : std::ranges::count(refused_fingerprints_, fingerprint) == 0;
   }
+
+  // False too for a brain that is about to change its version.
+  [[nodiscard]] bool is_preferred(const BrainView& brain) const {
+    return is_compatible(brain) &&
+           (model_version.empty() ||
+            (brain.report && brain.report->model_version() == model_version &&
+             brain.report->model().target_version().empty()));
+  }
+
+  void forget_fingerprints() {
+    matching_fingerprint_ = 0;
+    refused_fingerprints_.clear();
+  }
+
+  std::string model_version;  // Empty for any.
 
  private:
   std::uint64_t matching_fingerprint_ = 0;  // 0 if unknown.

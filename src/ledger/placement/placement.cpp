@@ -5,35 +5,15 @@
 #include <unordered_map>
 
 #include "ledger/placement/brain_balancer.h"
+#include "ledger/placement/brain_loads.h"
 #include "ledger/placement/brain_ranking.h"
-#include "ledger/placement/joint_compatibility.h"
+#include "ledger/placement/robot_record.h"
 #include "ledger/placement/scaling_advisor.h"
 #include "ledger/placement/site_subset.h"
 #include "ledger/placement/zone_balancer.h"
 #include "support/common/random.h"
 
 namespace fleetbrain {
-namespace {
-
-// Exceeds the time until a move shows in the reports of both brains to every site.
-constexpr Duration kMinOwnershipDuration = kLoadReportInterval * 5;
-
-struct RobotRecord {
-  RobotBrains brains;
-  std::uint32_t owner_rack = 0;  // As counted in the standby's standby_counts_by_rack.
-  BrainTime next_move_time;
-  BrainTime move_advice_expiry = BrainTime::min();
-  std::optional<BrainId> abandoned_owner;  // Left without advice since the last decision.
-  JointCompatibility joints;
-};
-
-// A brain that has never run a batch cannot tell that its policy has hung, and each such brain in a
-// row costs a refused robot almost half a horizon.
-bool is_untested(const BrainView& brain, const FailureReport& failure_report) {
-  return failure_report.is_refused && !(brain.report && brain.report->capacity_hz() > 0);
-}
-
-}  // namespace
 
 class Placement::Implementation {
  public:
@@ -81,6 +61,12 @@ class Placement::Implementation {
     return owner ? &pool_.get_brain(now, *owner) : nullptr;
   }
 
+  void set_version_goal(RobotId robot_id, VersionGoal goal) {
+    RobotRecord& robot = robots_[robot_id];
+    robot.joints.model_version = std::move(goal.version);
+    robot.allows_version_move = goal.allows_move;
+  }
+
   void set_robot_brains(BrainTime now, RobotId robot_id, const RobotBrains& brains) {
     RobotRecord& robot = robots_[robot_id];
     if (robot.brains == brains) {
@@ -113,11 +99,11 @@ class Placement::Implementation {
     if (failure_report.has_joint_mismatch && brains.owner &&
         (!pool_.get_brain(now, *brains.owner).is_allowed() ||
          PoolView::is_lost(now, pool_.get_brain(now, *brains.owner)))) {
-      joints = {};
+      joints.forget_fingerprints();
       return replace_owner(now, robot_id, {.owner = brains.owner}, failure_report);
     }
     if (!brains.owner) {
-      joints = {};
+      joints.forget_fingerprints();
     } else if (failure_report.has_joint_mismatch) {
       joints.record_mismatch(pool_.get_brain(now, *brains.owner));
     } else if (failure_report.is_served) {
@@ -134,7 +120,7 @@ class Placement::Implementation {
     if (!brains.owner || (has_failed_owner && needs_standby)) {
       // Without a matching brain, another one at least tells the robot which joint differs.
       if (!has_compatible_brain(now, joints)) {
-        joints = {};
+        joints.forget_fingerprints();
       }
       return replace_owner(now, robot_id, brains, failure_report);
     }
@@ -149,6 +135,11 @@ class Placement::Implementation {
                                                    needs_standby ? brains.standby : std::nullopt);
       if (decision.move_to_standby || !needs_standby) {
         return decision;
+      }
+    }
+    if (!needs_standby && !has_failed_owner && !joints.model_version.empty()) {
+      if (const std::optional<PlacementDecision> decision = plan_version_change(now, robot_id)) {
+        return *decision;
       }
     }
     if (needs_standby ||
@@ -204,7 +195,8 @@ class Placement::Implementation {
     }
   }
 
-  // Returns the index of the usable brain with the lowest score, breaking ties at random.
+  // Returns the index of the usable brain with the lowest score, preferred ones first, breaking
+  // ties at random.
   template <typename ComputeScore>
   std::optional<std::size_t> choose_brain(BrainTime now, const JointCompatibility& joints,
                                           const RobotBrains& excluded,
@@ -212,7 +204,7 @@ class Placement::Implementation {
                                           bool requires_home = false) {
     const std::vector<std::size_t>& subset = pool_.get_subset();
     std::optional<std::size_t> best_index;
-    std::invoke_result_t<ComputeScore, const BrainView&, BrainHealth> best_score{};
+    std::pair<bool, std::invoke_result_t<ComputeScore, const BrainView&, BrainHealth>> best_score{};
     const std::size_t offset = subset.empty() ? 0 : random_.draw_index(subset.size());
     for (std::size_t position = 0; position < subset.size(); ++position) {
       const BrainView& brain = pool_.get_brains()[subset[(offset + position) % subset.size()]];
@@ -222,7 +214,8 @@ class Placement::Implementation {
           (requires_home && !brain.is_home())) {
         continue;
       }
-      if (const auto score = compute_score(brain, health); !best_index || score < best_score) {
+      if (const auto score = std::pair(!joints.is_preferred(brain), compute_score(brain, health));
+          !best_index || score < best_score) {
         best_index = brain.index;
         best_score = score;
       }
@@ -261,14 +254,14 @@ class Placement::Implementation {
 
   // While a site starts, the reports lack the robots that other sites are placing at the same time,
   // so the subset's weights decide. A brain that has not reported yet keeps its share.
-  std::optional<std::size_t> find_starting_brain(BrainTime now, const RobotBrains& excluded) {
-    return choose_brain(
-        now, /*joints=*/{}, excluded, [&](const BrainView& brain, BrainHealth health) {
-          const bool is_doubtful = health != BrainHealth::kHealthy && brain.report;
-          const double fraction = (brain.placed_count + 0.5) / std::max(brain.weight, 1e-6);
-          return std::tuple(is_doubtful, rank_zone(pool_, brain), fraction * brain.load_per_robot,
-                            brain.get_mean_load());
-        });
+  std::optional<std::size_t> find_starting_brain(BrainTime now, const JointCompatibility& joints,
+                                                 const RobotBrains& excluded) {
+    return choose_brain(now, joints, excluded, [&](const BrainView& brain, BrainHealth health) {
+      const bool is_doubtful = health != BrainHealth::kHealthy && brain.report;
+      const double fraction = (brain.placed_count + 0.5) / std::max(brain.weight, 1e-6);
+      return std::tuple(is_doubtful, rank_zone(pool_, brain), fraction * brain.load_per_robot,
+                        brain.get_mean_load());
+    });
   }
 
   PlacementDecision replace_owner(BrainTime now, RobotId robot_id, const RobotBrains& failed,
@@ -277,7 +270,7 @@ class Placement::Implementation {
     const JointCompatibility& joints = robots_[robot_id].joints;
     const bool is_site_starting = !failed.owner && placed_robot_count_ < expected_robot_count_;
     const std::optional<std::size_t> index =
-        is_site_starting ? find_starting_brain(now, failed)
+        is_site_starting ? find_starting_brain(now, joints, failed)
                          : find_least_loaded_brain(now, joints, failed, failure_report);
     if (!index) {
       return failure_report.owner_unusable && (failure_report.standby_unusable || !failed.standby)
@@ -292,6 +285,7 @@ class Placement::Implementation {
                                      joints.is_compatible(pool_.get_brain(now, *reachable)) &&
                                      !is_untested(pool_.get_brain(now, *reachable), failure_report);
     const BrainId owner = is_reachable_usable &&
+                                  joints.is_preferred(pool_.get_brain(now, *reachable)) &&
                                   pool_.get_brain(now, *reachable).get_mean_load() <
                                       kAmpleCapacityLoad * pool_.get_nominal_rate_load() &&
                                   rank_zone(pool_, pool_.get_brain(now, *reachable)) <=
@@ -320,7 +314,7 @@ class Placement::Implementation {
     }
     const BrainView& sample = pool_.get_brains()[subset[random_.draw_index(subset.size())]];
     return PoolView::get_health(now, sample) == BrainHealth::kHealthy &&
-           robot.joints.is_compatible(sample) &&
+           robot.joints.is_preferred(sample) &&
            rank_standby(pool_.get_brain(now, *robot.brains.owner), sample) < rank;
   }
 
@@ -375,11 +369,39 @@ class Placement::Implementation {
                : plan_return(now, robot_id, /*leaves_zone=*/false);
   }
 
+  // Gives the robot a standby with its model version, and then moves it there unless its owner has
+  // that version. Returns std::nullopt if there is nothing to do.
+  std::optional<PlacementDecision> plan_version_change(BrainTime now, RobotId robot_id) {
+    const RobotRecord& robot = robots_[robot_id];
+    const BrainId owner_id = *robot.brains.owner;
+    const auto is_suitable = [&](BrainId id) {
+      const BrainView& brain = pool_.get_brain(now, id);
+      return robot.joints.is_preferred(brain) &&
+             PoolView::get_health(now, brain) == BrainHealth::kHealthy;
+    };
+    std::optional<BrainId> standby = robot.brains.standby;
+    if (!robot.joints.is_preferred(pool_.get_brain(now, *standby))) {
+      standby = choose_standby(now, robot.joints, owner_id, standby, {});
+    }
+    if (!standby || !is_suitable(*standby)) {
+      return std::nullopt;
+    }
+    if (robot.allows_version_move && !robot.joints.is_preferred(pool_.get_brain(now, owner_id))) {
+      return advise_move(now, robot_id, &pool_.get_brain(now, *standby));
+    }
+    if (standby == robot.brains.standby) {
+      return std::nullopt;
+    }
+    set_robot_brains(now, robot_id, {owner_id, standby});
+    return PlacementDecision{.new_standby = standby};
+  }
+
   // Moves a robot to its standby at home.
   PlacementDecision plan_return(BrainTime now, RobotId robot_id, bool leaves_zone) {
     const RobotRecord& robot = robots_[robot_id];
     const BrainView& standby = pool_.get_brain(now, *robot.brains.standby);
     if (PoolView::get_health(now, standby) != BrainHealth::kHealthy ||
+        !robot.joints.is_preferred(standby) ||
         !can_return_home(pool_, pool_.get_brain(now, *robot.brains.owner), leaves_zone)) {
       return {};
     }
@@ -441,6 +463,10 @@ void Placement::set_robot_brains(BrainTime now, RobotId robot_id, const RobotBra
   implementation_->set_robot_brains(now, robot_id, brains);
 }
 
+void Placement::set_version_goal(RobotId robot_id, VersionGoal goal) {
+  implementation_->set_version_goal(robot_id, std::move(goal));
+}
+
 PlacementDecision Placement::decide_placement(BrainTime now, RobotId robot_id,
                                               const FailureReport& failure_report) {
   return implementation_->decide_placement(now, robot_id, failure_report);
@@ -462,20 +488,7 @@ const BrainDirectory& Placement::get_directory() const {
 }
 
 std::vector<BrainLoad> Placement::get_brain_loads(BrainTime now) const {
-  std::vector<BrainLoad> loads;
-  for (const BrainView& brain : implementation_->get_pool().get_brains()) {
-    // A brain that is outside the subset stops reporting when it leaves, or is no longer needed.
-    if (!brain.is_in_subset && PoolView::is_lost(now, brain)) {
-      continue;
-    }
-    if (brain.report && brain.is_allowed()) {
-      loads.push_back({*brain.report, PoolView::is_lost(now, brain)});
-    } else if (brain.weight > 0 && PoolView::is_lost(now, brain)) {
-      loads.push_back({.is_lost = true});
-      loads.back().report.set_brain_id(brain.id.value);
-    }
-  }
-  return loads;
+  return list_brain_loads(now, implementation_->get_pool());
 }
 
 }  // namespace fleetbrain

@@ -44,6 +44,12 @@ struct PlacementDecision {
   bool move_to_standby = false;
 };
 
+// The model version whose brains a robot should have, as far as they exist.
+struct VersionGoal {
+  std::string version;       // Empty for any.
+  bool allows_move = false;  // Otherwise it keeps a working owner, whatever that one's version is.
+};
+
 struct BrainLoad {
   proto::LoadReport report;
   bool is_lost = false;
@@ -70,6 +76,8 @@ class Placement {
   // in progress. The advised brains count as the robot's from this call on.
   PlacementDecision decide_placement(BrainTime now, RobotId robot_id,
                                      const FailureReport& failure_report);
+  // Applies from the next decide_placement on.
+  void set_version_goal(RobotId robot_id, VersionGoal goal);
   // nullptr if the robot has no owner. Valid until the next call of another method.
   BrainView* find_owner(BrainTime now, RobotId robot_id);
   // A healthy brain outside the home zone, which differs between robots; nullptr if there is none.

@@ -67,7 +67,7 @@ const BrainView* draw_overflow_target(BrainTime now, PoolView& pool,
     ZoneView& zone = pool.modify_zones()[brain.zone_index];
     const double weight = (zone.get_allotted_load() - brain.get_mean_load()) * brain.capacity_hz;
     if (!zone.is_home && weight > 0 && count_excess_robots(pool, zone) < -0.5 &&
-        PoolView::get_health(now, brain) == BrainHealth::kHealthy && joints.is_compatible(brain) &&
+        PoolView::get_health(now, brain) == BrainHealth::kHealthy && joints.is_preferred(brain) &&
         zone.move_limiter.allows_move(now)) {
       total_weight += weight;
       target = random.draw_bernoulli(weight / total_weight) ? &brain : target;

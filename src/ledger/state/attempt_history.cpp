@@ -10,6 +10,7 @@ using proto::AttemptRecord;
 AttemptRecord describe_newest_attempt(const proto::Task& task) {
   AttemptRecord record;
   record.set_attempt(task.attempt());
+  *record.mutable_model_versions() = task.model_versions();
   if (task.has_robot_id()) {
     record.set_robot_id(task.robot_id());
   }

@@ -38,6 +38,7 @@ proto::TaskEvent make_pick_event(const proto::Pick& pick) {
   proto::AttemptRecord& attempt = *event.mutable_attempt();
   attempt.set_attempt(pick.attempt());
   *attempt.mutable_details() = pick.details();
+  *attempt.mutable_model_versions() = pick.model_versions();
   if (pick.has_robot_id()) {
     attempt.set_robot_id(pick.robot_id());
   }

@@ -6,6 +6,7 @@
 #include "ledger/released_ids/released_tasks.h"
 #include "ledger/state/assignment_hold.h"
 #include "ledger/state/attempt_traces.h"
+#include "ledger/state/model_records.h"
 #include "ledger/state/responses.h"
 #include "ledger/state/state_records.h"
 #include "ledger/state/task_attempts.h"
@@ -297,6 +298,9 @@ proto::LedgerResponse SiteState::apply_operation(TaskTransaction& transaction,
     case proto::Operation::kRecordPresence:
       robots_.record_presence(operation.record_presence());
       break;
+    case proto::Operation::kMergeRollout:
+      merge_rollout(history_, operation.merge_rollout());
+      break;
     case proto::Operation::kReleaseRobot:
       robots_.record_release(operation.release_robot());
       break;
@@ -323,6 +327,7 @@ void SiteState::boot_robot(TaskTransaction& transaction, proto::BootOperation& o
 void SiteState::update_robot(TaskTransaction& transaction, const proto::RobotOperation& operation,
                              std::int64_t time_ms) {
   const RobotId robot_id{operation.robot_id()};
+  record_model_versions(transaction, operation);
   for (const proto::Outcome& outcome : operation.outcomes()) {
     record_reported_positions(transaction, outcome);
     record_outcome(transaction, robot_id, outcome);

@@ -45,6 +45,9 @@ void assign_next_task(TaskTransaction& transaction, const proto::RobotOperation&
   transaction.advance_attempt(task);
   task.set_robot_id(robot_id.value);
   task.set_boot_count(claim.boot_count());
+  if (!claim.model_version().empty()) {
+    task.add_model_versions(claim.model_version());
+  }
   task.set_assign_delay_ms(transaction.command.time_ms() - task.submit_time_ms());
   trace_transition(transaction, task, TASK_STATE_ASSIGNED);
   transaction.change_state(std::move(task), TASK_STATE_ASSIGNED);

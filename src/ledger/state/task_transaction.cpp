@@ -4,6 +4,7 @@
 
 #include "ledger/numbering/generation.h"
 #include "ledger/state/attempt_history.h"
+#include "ledger/state/model_records.h"
 
 namespace fleetbrain {
 namespace {
@@ -116,6 +117,12 @@ void TaskTransaction::change_state(proto::Task task, proto::TaskState state) con
     task.set_queue_order(history.count_reopening());
   }
   count_transition(*this, previous_state, state);
+  const auto is_running = [](proto::TaskState value) {
+    return value == TASK_STATE_ASSIGNED || value == TASK_STATE_STARTED;
+  };
+  if (is_running(previous_state) && !is_running(state)) {
+    count_ended_attempt(*this, task);
+  }
   if (auto event = has_version_3() ? describe_transition(task, previous_state) : std::nullopt) {
     events.append_event(std::move(*event), command.time_ms());
   }
@@ -132,6 +139,7 @@ void TaskTransaction::advance_attempt(proto::Task& task) const {
   const std::uint64_t previous_attempt =
       task.attempt() != 0 ? task.attempt() : history.get_record().max_purged_attempt();
   task.set_attempt(kAttemptSeries.get_next_number(previous_attempt, history.get_generation()));
+  task.clear_model_versions();
 }
 
 void TaskTransaction::append_pick(proto::Task& task, const proto::Outcome& report) const {
@@ -147,6 +155,9 @@ void TaskTransaction::append_pick(proto::Task& task, const proto::Outcome& repor
     add_erased_cursors(report, pick);
   }
   pick.set_group(task.group());
+  const proto::AttemptRecord* record = find_attempt_record(task, pick.attempt());
+  *pick.mutable_model_versions() =
+      record != nullptr ? record->model_versions() : task.model_versions();
   if (has_version_3() && report.has_details()) {
     *pick.mutable_details() = report.details();
   }

@@ -11,17 +11,20 @@
 namespace fleetbrain {
 
 SimulatedBatch simulate_batch(std::span<const PolicyInput> inputs, std::span<PolicyChunk> chunks,
-                              Duration delay) {
+                              Duration delay, std::optional<std::uint8_t> model_effect) {
   SimulatedBatch batch{.duration = delay};
   for (std::size_t index = 0; index < inputs.size() && batch.result; ++index) {
     const PolicyInput& input = inputs[index];
     toy_arm::plan_chunk(input, chunks[index]);
     simulate_state(input, chunks[index]);
-    const std::optional<InputEffect> effect = find_input_effect(input.get_tensors());
+    const bool is_model_faulty = model_effect && input.task && !input.is_calibration;
+    const std::optional<InputEffect> effect = is_model_faulty
+                                                  ? static_cast<InputEffect>(*model_effect)
+                                                  : find_input_effect(input.get_tensors());
     if (!effect) {
       continue;
     }
-    if (effect >= InputEffect::kRaise && effect <= InputEffect::kHang) {
+    if (!is_model_faulty && effect >= InputEffect::kRaise && effect <= InputEffect::kHang) {
       batch.failing_robots.emplace_back(input.site_id, input.robot_id);
     }
     switch (*effect) {

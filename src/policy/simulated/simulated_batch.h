@@ -13,8 +13,8 @@ struct SimulatedBatch {
 };
 
 // Plans the toy arm's chunks, and applies each input's InputEffect to a batch that would otherwise
-// take `delay`.
+// take `delay`. `model_effect` is that of SimulatedPolicyConfig.
 SimulatedBatch simulate_batch(std::span<const PolicyInput> inputs, std::span<PolicyChunk> chunks,
-                              Duration delay);
+                              Duration delay, std::optional<std::uint8_t> model_effect = {});
 
 }  // namespace fleetbrain

@@ -37,8 +37,9 @@ Result<> SimulatedPolicy::compute_chunks(std::span<const PolicyInput> inputs,
   std::unique_lock lock(mutex_);
   const Duration delay = draw_batch_delay(config_, inputs.size(), random_);
   const Duration refresh_delay = draw_refresh_delay(config_, count_refreshes(inputs), random_);
+  const std::optional<std::uint8_t> effect = config_.effect;
   lock.unlock();
-  batch_ = simulate_batch(inputs, chunks, delay + refresh_delay);
+  batch_ = simulate_batch(inputs, chunks, delay + refresh_delay, effect);
   caches_.use_caches(inputs, chunks, refresh_delay);
   if (!batch_.failing_robots.empty()) {
     append_failure_log(batch_);
@@ -48,8 +49,10 @@ Result<> SimulatedPolicy::compute_chunks(std::span<const PolicyInput> inputs,
 }
 
 Result<> SimulatedPolicy::warm_up() {
-  return batch_.result ? Result<>()
-                       : wait_until(std::chrono::steady_clock::now() + kSimulatedRestartTime);
+  std::unique_lock lock(mutex_);
+  const Duration duration = batch_.result ? config_.warm_up_time : kSimulatedRestartTime;
+  lock.unlock();
+  return duration > 0ns ? wait_until(std::chrono::steady_clock::now() + duration) : Result<>();
 }
 
 Result<> SimulatedPolicy::wait_until(std::chrono::steady_clock::time_point end_time) {

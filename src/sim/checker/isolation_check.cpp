@@ -48,6 +48,9 @@ std::ptrdiff_t get_max_failure_count(const RobotHistory& robot, const Fault& fau
   // After a first slow trial, the quarantine lasts only one period.
   std::ptrdiff_t count = kDetectionFailureCount + (fault.effect == InputEffect::kSlow ? 1 : 0) +
                          (has_brain_fault(robot.context, interval) ? 1 : 0);
+  // An owner and a standby that are canaries blame their model version.
+  count += kDetectionFailureCount * std::ranges::count(robot.context.scenario->rollouts,
+                                                       robot.context.pool, &RolloutSettings::pool);
   // The first quarantine ends when the robot has lost its task.
   const auto ends_in_interval = [&](const ActivePeriod& period) {
     return period.interval.end > interval.start &&

@@ -304,6 +304,7 @@ Report build_report(const RunContext& context, const PoolContexts& pools, Totals
   set_motion_metrics(totals, metrics);
   set_brain_metrics(context, sum, metrics);
   set_zone_metrics(context, totals, metrics);
+  set_rollout_metrics(context, metrics);
   add_timeline(context, pools, totals, report);
   add_faults(context, totals, report);
   add_worst_robots(totals, report);

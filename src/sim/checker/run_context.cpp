@@ -34,6 +34,7 @@ class RunEventCollector {
   void operator()(const ReplicaOutdatedEvent& event) {
     context_.outdated_replicas.push_back(event);
   }
+  void operator()(const RolloutEvent& event) { context_.rollouts.push_back(event); }
   void operator()(const BrainStartEvent& event) { brain_starts_[event.brain] = event; }
   void operator()(const BrainTerminationEvent& event) { terminations_.push_back(event); }
   void operator()(const BrainExitEvent& event) { exits_.push_back(event); }

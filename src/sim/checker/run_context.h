@@ -56,6 +56,7 @@ struct RunContext {
   std::vector<ReplicasEvent> replicas;              // In time order.
   std::vector<WorkerFailureEvent> worker_failures;  // In time order.
   std::vector<ReplicaOutdatedEvent> outdated_replicas;
+  std::vector<RolloutEvent> rollouts;
   std::vector<BrainUsageEvent> usage;
   std::vector<ViolationEvent> violations;
   std::vector<std::string> errors;

@@ -114,4 +114,20 @@ void set_zone_metrics(const RunContext& context, const Totals& totals, ZoneMetri
   }
 }
 
+void set_rollout_metrics(const RunContext& context, RolloutMetrics& metrics) {
+  std::map<std::pair<std::uint32_t, std::uint32_t>, std::vector<RolloutEvent>> accounts;
+  for (const RolloutEvent& event : context.rollouts) {
+    accounts[{event.site, event.rollout}].push_back(event);
+  }
+  for (const auto& [key, events] : accounts) {
+    const RolloutEvent& last = *std::ranges::max_element(events, {}, &RolloutEvent::time);
+    metrics.rollouts_completed +=
+        std::ranges::count(events, "complete", &RolloutEvent::state) > 0 ? 1 : 0;
+    metrics.rollouts_stopped += last.stop_reason.empty() ? 0 : 1;
+    metrics.rollouts_rolled_back += last.state == "rolled_back" ? 1 : 0;
+    metrics.new_version_attempts += last.new_version_attempt_count;
+    metrics.mixed_version_attempts += last.mixed_attempt_count;
+  }
+}
+
 }  // namespace fleetbrain::sim

@@ -209,8 +209,8 @@ class Cluster {
 Result<> run_conventional(const Scenario& scenario, const ConventionalSettings& settings,
                           HistorySink& history) {
   RETURN_IF_ERROR(check_product_features(scenario));
-  if (!scenario.zones.empty() || !scenario.pools.empty()) {
-    return Error{"the conventional design does not model [[zones]] or [[pools]]"};
+  if (!scenario.zones.empty() || !scenario.pools.empty() || !scenario.rollouts.empty()) {
+    return Error{"the conventional design does not model [[zones]], [[pools]] or [[rollouts]]"};
   }
   for (const Fault& fault : scenario.faults) {
     if (!conventional::is_modelled(fault.kind)) {

@@ -12,6 +12,7 @@
 #include "sim/fuzz/operator_faults.h"
 #include "sim/fuzz/pool_stage.h"
 #include "sim/fuzz/retention_stage.h"
+#include "sim/fuzz/rollout_stage.h"
 #include "sim/fuzz/scenario_draft.h"
 #include "sim/fuzz/state_stage.h"
 #include "sim/fuzz/task_faults.h"
@@ -197,7 +198,7 @@ constexpr std::array kStages = {
     &draw_idle_mode,     &draw_contention,  &draw_task_features,
     &draw_retention,     &draw_zones,       &draw_link_limits,
     &draw_decoding,      &draw_video,       &draw_pool,
-    &draw_policy_state,  &draw_host_stalls,
+    &draw_policy_state,  &draw_host_stalls, &draw_rollouts,
 };
 
 }  // namespace

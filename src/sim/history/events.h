@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "fleetbrain/time.h"
+#include "sim/history/rollout_events.h"
 #include "sim/history/timing_events.h"
 #include "sim/history/video_events.h"
 
@@ -466,7 +467,8 @@ template <typename T>
 concept SiteEvent = requires(T event) {
   event.site;
 }
-&&!std::is_same_v<T, ReplicasEvent> && !std::is_same_v<T, ReplicaOutdatedEvent>;
+&&!std::is_same_v<T, ReplicasEvent> && !std::is_same_v<T, ReplicaOutdatedEvent> &&
+    !std::is_same_v<T, RolloutEvent>;
 
 // An alternative's index is its type code in the file, so new ones go last.
 using Event =
@@ -478,6 +480,6 @@ using Event =
                  WorkerFailureEvent, TrackingEvent, ReplicaOutdatedEvent, ResumeEvent,
                  EventPageEvent, PurgeEvent, IdReuseEvent, AlarmEvent, FinalPickEvent,
                  BrainStartEvent, BrainTerminationEvent, BrainExitEvent, ChunkTimingEvent,
-                 FrameEvent, PictureEvent, TraceReadEvent>;
+                 FrameEvent, PictureEvent, TraceReadEvent, RolloutEvent>;
 
 }  // namespace fleetbrain::sim

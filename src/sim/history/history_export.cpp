@@ -52,7 +52,8 @@ constexpr auto kTypeNames = std::to_array<std::string_view>({"power_on",
                                                              "chunk_timing",
                                                              "frame",
                                                              "picture",
-                                                             "trace_read"});
+                                                             "trace_read",
+                                                             "rollout"});
 static_assert(kTypeNames.size() == std::variant_size_v<Event>);
 
 // Writes kFailedGrasp as "failed_grasp".

@@ -306,6 +306,9 @@ Result<> BrainProcess::write_slowed_config() {
   SimulatedPolicyConfig& delay = config.cluster.policy.simulated;
   for (const std::uint32_t fault_index : slow_faults_) {
     delay = scale_batch_delay(delay, scenario_.faults[fault_index].factor);
+    for (auto& [version, model] : config.cluster.policy.versions) {
+      model = scale_batch_delay(model, scenario_.faults[fault_index].factor);
+    }
   }
   is_reload_due_ = true;
   return replace_file(config_path_, render_config_file(config));

@@ -62,9 +62,21 @@ BOOST_DESCRIBE_STRUCT(ZoneMetrics, (),
                       (worst_site_pick_rate_fraction, mean_brain_count, mean_worker_count,
                        cellular_bytes_fraction))
 
+// The keys on rollouts. Each is a sum over the rollouts and the sites.
+struct RolloutMetrics {
+  std::uint64_t rollouts_completed = 0;
+  std::uint64_t rollouts_stopped = 0;
+  std::uint64_t rollouts_rolled_back = 0;
+  std::uint64_t new_version_attempts = 0;
+  std::uint64_t mixed_version_attempts = 0;
+};
+BOOST_DESCRIBE_STRUCT(RolloutMetrics, (),
+                      (rollouts_completed, rollouts_stopped, rollouts_rolled_back,
+                       new_version_attempts, mixed_version_attempts))
+
 // The numeric keys of report.json, which [expect] may limit. docs/scenarios.md defines each. A
 // quantile or ratio without samples is 0. BOOST_DESCRIBE_STRUCT takes at most 52 members.
-struct ReportMetrics : ActivityMetrics, RecoveryMetrics, PlanMetrics, ZoneMetrics {
+struct ReportMetrics : ActivityMetrics, RecoveryMetrics, PlanMetrics, ZoneMetrics, RolloutMetrics {
   std::uint64_t violation_count = 0;
   double load = 0;
   std::uint64_t robot_count = 0;
@@ -145,7 +157,7 @@ void visit_metrics(const ReportMetrics& metrics, Visitor&& visit) {
   using Members = boost::mp11::mp_append<
       describe_members<ReportMetrics, mod_public>, describe_members<ActivityMetrics, mod_public>,
       describe_members<RecoveryMetrics, mod_public>, describe_members<PlanMetrics, mod_public>,
-      describe_members<ZoneMetrics, mod_public>>;
+      describe_members<ZoneMetrics, mod_public>, describe_members<RolloutMetrics, mod_public>>;
   boost::mp11::mp_for_each<Members>(
       [&](auto member) { visit(member.name, metrics.*member.pointer); });
 }

@@ -90,6 +90,21 @@ struct PoolSettings {
   ControlSettings control;
 };
 
+// The operator's rollout of a version of one pool's policy. Each pool starts with kFirstVersion.
+struct RolloutSettings {
+  Duration time{};  // From the start of the measurement. It also awaits the previous rollout.
+  std::string version;
+  std::string pool;
+  std::uint32_t canary_percent = 10;  // Of the first stage. The second is the whole pool.
+  Duration stage_duration = 2s;       // Whole seconds.
+  std::uint32_t min_attempt_count = 5;
+  std::optional<Duration> rollback_time;
+  Duration warm_up_time = 200ms;
+  double batch_time_factor = 1;
+  std::optional<InputEffect> effect;  // Of each input with a task.
+};
+inline constexpr std::string_view kFirstVersion = "v1";
+
 enum class WifiModel : std::uint8_t { kQueue, kContention };
 
 struct WifiSettings {
@@ -305,6 +320,7 @@ struct Scenario {
   std::optional<CellularSettings> cellular;
   std::vector<ZoneSettings> zones;
   std::vector<PoolSettings> pools;
+  std::vector<RolloutSettings> rollouts;
   std::vector<SiteSettings> sites;
   std::vector<Fault> faults;  // In file order, which need not be time order.
   std::vector<Expectation> expectations;

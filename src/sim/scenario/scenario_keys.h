@@ -25,8 +25,6 @@ inline const std::vector<std::string_view> kFaultNames = {
     "member_loss",   "forced_recovery", "ledger_reinstate", "ledger_archive", "id_reuse",
     "robot_revoke",  "task_cancel",     "robot_pause"};
 inline const std::vector<std::string_view> kDiskNames = {"keep", "empty", "stale", "corrupt"};
-inline const std::vector<std::string_view> kEffectNames = {"refuse", "nan",   "raise",
-                                                           "slow",   "crash", "hang"};
 inline const std::vector<std::string_view> kPeerNames = {"brains", "robots", "all"};
 inline const std::vector<std::string_view> kCodecNames = {"jpeg", "video"};
 inline const std::vector<std::string_view> kWifiModelNames = {"queue", "contention"};
@@ -79,6 +77,20 @@ void visit_keys(Keys& keys, PoolSettings& pool) {
   keys.require_key("name").visit_string("name", pool.name);
   keys.visit_brains("brains", pool.brains);
   keys.visit_string("joint_prefix", pool.joint_prefix);
+}
+
+template <typename Keys>
+void visit_keys(Keys& keys, RolloutSettings& rollout) {
+  keys.require_key("at_s").visit_number("at_s", rollout.time, 0, kMaxSeconds);
+  keys.require_key("version").visit_string("version", rollout.version);
+  keys.visit_pool("pool", rollout.pool);
+  keys.visit_number("canary_percent", rollout.canary_percent, 1, 100);
+  keys.visit_number("stage_duration_s", rollout.stage_duration, 0, kMaxSeconds);
+  keys.visit_number("min_attempts", rollout.min_attempt_count, 0, 1e9);
+  keys.visit_number("rollback_at_s", rollout.rollback_time, 0, kMaxSeconds);
+  keys.visit_number("warm_up_ms", rollout.warm_up_time, 0, 600'000);
+  keys.visit_number("batch_time_factor", rollout.batch_time_factor, 0.01, 100);
+  keys.visit_keyword("effect", rollout.effect, kEffectNames);
 }
 
 template <typename Keys>

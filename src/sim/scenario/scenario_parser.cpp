@@ -7,6 +7,7 @@
 #include "config/batch_time_table.h"
 #include "config/cache_settings.h"
 #include "config/horizon_check.h"
+#include "config/pools.h"
 #include "sim/scenario/fault_target.h"
 #include "sim/scenario/report_metrics.h"
 #include "sim/scenario/scenario_file.h"
@@ -70,6 +71,13 @@ class KeyReader {
   void visit_keyword(std::string_view key, Enum& value,
                      const std::vector<std::string_view>& names) {
     value = table_.get_keyword(key, value, names);
+  }
+  template <typename Enum>
+  void visit_keyword(std::string_view key, std::optional<Enum>& value,
+                     const std::vector<std::string_view>& names) {
+    if (table_.has_key(key)) {
+      visit_keyword(key, value.emplace(), names);
+    }
   }
   void visit_site(std::string_view key, std::uint32_t& site) {
     store_result(key, find_site(scenario_, table_.get_string(key)), site);
@@ -257,6 +265,22 @@ void read_pools(const TomlTable& root, Scenario& scenario) {
   }
 }
 
+void read_rollouts(const TomlTable& root, Scenario& scenario) {
+  std::set<std::string> versions{std::string(kFirstVersion)};
+  for (const TomlTable& table : root.get_tables("rollouts")) {
+    RolloutSettings rollout;
+    read_keys(table, scenario, rollout);
+    if (!is_valid_model_version(rollout.version) || !versions.insert(rollout.version).second) {
+      table.report_error("version", fmt::format("expected {}, other than {} and the earlier ones",
+                                                kModelVersionSyntax, kFirstVersion));
+    }
+    if (std::ranges::count(list_pool_names(scenario), rollout.pool) == 0) {
+      table.report_error("pool", "no [[pools]] table has this name");
+    }
+    scenario.rollouts.push_back(rollout);
+  }
+}
+
 void read_sites(const TomlTable& root, Scenario& scenario) {
   const std::vector<TomlTable> tables = root.get_tables("sites");
   if (tables.empty() || tables.size() > kMaxSiteCount) {
@@ -367,6 +391,7 @@ TomlCallback make_root_reader(Scenario& scenario) {
     read_zones(root, scenario);
     read_settings(root, scenario);
     read_pools(root, scenario);
+    read_rollouts(root, scenario);
     read_sites(root, scenario);
     read_faults(root, scenario);
     read_expectations(root.get_table("expect"), scenario);

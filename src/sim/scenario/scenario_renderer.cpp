@@ -42,6 +42,13 @@ class KeyWriter {
   void visit_keyword(std::string_view key, Enum value, const std::vector<std::string_view>& names) {
     visit_string(key, names[static_cast<std::size_t>(value)]);
   }
+  template <typename Enum>
+  void visit_keyword(std::string_view key, std::optional<Enum> value,
+                     const std::vector<std::string_view>& names) {
+    if (value) {
+      visit_keyword(key, *value, names);
+    }
+  }
   void visit_site(std::string_view key, std::optional<std::uint32_t> site) {
     if (site) {
       visit_string(key, scenario_.sites[*site].name);
@@ -103,6 +110,10 @@ std::string render_scenario(const Scenario& scenario) {
     visit_keys(writer, pool.policy);
     output += "\n[pools.control]\n";
     visit_keys(writer, pool.control);
+  }
+  for (RolloutSettings& rollout : copy.rollouts) {
+    output += "\n[[rollouts]]\n";
+    visit_keys(writer, rollout);
   }
   for (SiteSettings& site : copy.sites) {
     output += "\n[[sites]]\n";

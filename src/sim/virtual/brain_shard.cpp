@@ -67,10 +67,12 @@ void BrainShard::start_process(Duration now, std::uint32_t start_count, const Br
   worker_caches_.assign(worker_count, {});
   effect_delays_.resize(worker_count);
   completion_times_.resize(worker_count, Duration::max());
+  ready_times_.resize(worker_count);
   failure_indices_.resize(worker_count);
   now_ = now;
   clock_ = clock;
   start_count_ = start_count;
+  config_ = config;
   batch_delay_ = config->policy.simulated;
   core_.emplace(clock_.to_brain_time(now), config, brain_id, context_.cluster_secret,
                 derive_random_seed("brain"), static_cast<BrainEnvironment&>(*this));
@@ -150,7 +152,7 @@ void BrainShard::start_batch(std::size_t worker_index, std::vector<PolicyInput> 
   const Duration refresh_delay = draw_refresh_delay(batch_delay_, count_refreshes(inputs), random_);
   const Duration delay = refresh_delay + draw_batch_delay(batch_delay_, inputs.size(), random_);
   const SimulatedBatch& batch = worker_batches_[worker_index] =
-      simulate_batch(inputs, chunks, delay);
+      simulate_batch(inputs, chunks, delay, batch_delay_.effect);
   worker_caches_[worker_index].use_caches(inputs, chunks,
                                           scale_duration(refresh_delay, batch_time_factor_));
   effect_delays_[worker_index] = batch.duration - delay;
@@ -202,8 +204,20 @@ void BrainShard::finish_batch(std::size_t worker_index) {
     return;
   }
   core_->handle_batch_completion(now, worker_index, batch.result.error());
-  queue_.push_event(now_ + kSimulatedRestartTime,
-                    {BrainEvent::Kind::kWorkerRestart, start_count_, worker_index});
+  schedule_restart(worker_index, kSimulatedRestartTime);
+}
+
+void BrainShard::schedule_restart(std::size_t worker_index, Duration delay) {
+  ready_times_[worker_index] = now_ + delay;
+  queue_.push_event(now_ + delay, {BrainEvent::Kind::kWorkerRestart, start_count_, worker_index});
+}
+
+void BrainShard::load_model(const std::string& version) {
+  batch_delay_ = config_->policy.versions.at(version);
+  worker_caches_.assign(worker_caches_.size(), {});
+  for (std::size_t worker = 0; worker < ready_times_.size(); ++worker) {
+    schedule_restart(worker, batch_delay_.warm_up_time);
+  }
 }
 
 void BrainShard::set_failure_end(std::size_t worker_index, Duration batch_end_time) {
@@ -275,7 +289,10 @@ void BrainShard::handle_event(Duration arrival_time, const BrainEvent& event) {
       finish_decoding(event.subject);
       break;
     case BrainEvent::Kind::kWorkerRestart:
-      core_->handle_worker_ready(now, event.subject, kSimulatedRestartTime);
+      if (ready_times_[event.subject] == arrival_time) {
+        ready_times_[event.subject] = Duration::max();
+        core_->handle_worker_ready(now, event.subject, kSimulatedRestartTime);
+      }
       break;
     case BrainEvent::Kind::kLedgerResponse:
       core_->handle_ledger_response(now, event.subject, *event.response);

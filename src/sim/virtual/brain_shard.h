@@ -54,6 +54,7 @@ class BrainShard final : private BrainEnvironment, private DatagramSink {
   }
   void start_decoding(std::size_t decoder_index, DecodingJob&& job) override;
   void submit_ledger_request(std::uint64_t request_id, proto::LedgerRequest request) override;
+  void load_model(const std::string& version) override;
 
   void finish_decoding(std::size_t decoder_index);
   void finish_batch(std::size_t worker_index);
@@ -61,6 +62,7 @@ class BrainShard final : private BrainEnvironment, private DatagramSink {
   void set_failure_end(std::size_t worker_index, Duration batch_end_time);
   void prefetch_packets(Duration window_end);
   void schedule_completion(std::size_t worker_index, Duration delay);
+  void schedule_restart(std::size_t worker_index, Duration delay);
   void receive_event(BrainEvent event);
   void handle_event(Duration arrival_time, const BrainEvent& event);
   [[nodiscard]] SecretKey derive_random_seed(std::string_view purpose) const;
@@ -74,6 +76,7 @@ class BrainShard final : private BrainEnvironment, private DatagramSink {
   Duration now_{};
   std::uint64_t next_serial_ = 0;
   Random random_;
+  std::shared_ptr<const ClusterConfig> config_;
   SimulatedPolicyConfig batch_delay_;
   double batch_time_factor_ = 1;
   BrainClock clock_;
@@ -88,6 +91,7 @@ class BrainShard final : private BrainEnvironment, private DatagramSink {
   std::vector<Duration> effect_delays_;  // Of those batches. No batch time factor applies to them.
   // Per worker, of the one completion event that counts; Duration::max() while it is idle.
   std::vector<Duration> completion_times_;
+  std::vector<Duration> ready_times_;  // Likewise, of the end of a warm-up.
   Result<std::vector<PolicyChunk>> finished_result_ = std::vector<PolicyChunk>{};
   std::vector<WorkerFailureEvent> worker_failures_;
   std::vector<std::size_t> failure_indices_;  // Per worker, of its newest failure.

@@ -4,6 +4,7 @@
 
 #include "config/new_site.h"
 #include "ledger/placement/seed_brains.h"
+#include "policy/simulated/batch_delay.h"
 #include "policy/simulated/toy_arm.h"
 #include "sim/scenario/scenario_pools.h"
 #include "sim/world/random_streams.h"
@@ -29,6 +30,18 @@ ClusterConfig make_cluster_config(const Scenario& scenario) {
     config.policy = {policy.max_batch, rename_joints(scenario, pool, toy_arm::get_joints()),
                      policy.delay, policy.idle_mode};
     config.policy.cache = policy.cache;
+    for (const RolloutSettings& rollout : scenario.rollouts) {
+      if (rollout.pool == pool) {
+        config.policy.model_version = kFirstVersion;
+        config.policy.versions[config.policy.model_version] = policy.delay;
+        SimulatedPolicyConfig& model = config.policy.versions[rollout.version] =
+            scale_batch_delay(policy.delay, rollout.batch_time_factor);
+        model.warm_up_time = rollout.warm_up_time;
+        if (rollout.effect) {
+          model.effect = static_cast<std::uint8_t>(*rollout.effect);
+        }
+      }
+    }
   }
   config.select_pool("");
   const std::vector<BrainLocation> locations = list_initial_brains(scenario);

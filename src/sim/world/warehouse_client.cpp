@@ -32,9 +32,11 @@ WarehouseClient::WarehouseClient(const Scenario& scenario, std::uint32_t site, s
       submitter_(scenario, site, caller_, history),
       reader_(scenario, site, make_random(scenario.seed, RandomStream::kWarehouse, 2 * site + 1),
               caller_, history),
+      rollouts_(scenario, site, caller_, history),
       late_outcome_timeout_(get_late_outcome_timeout(scenario)) {}
 
 void WarehouseClient::start_phase(Duration now, Phase phase) {
+  rollouts_.start_phase(now, phase);
   has_arrivals_ = phase == Phase::kWarmup || phase == Phase::kMeasurement;
   if (phase == Phase::kWarmup) {
     reader_.start_polling(now);
@@ -111,6 +113,7 @@ void WarehouseClient::handle_timeout(Duration now) {
     reader_.start_final_read(now);
   }
   reader_.handle_timeout(now);
+  rollouts_.handle_timeout(now);
   if (next_status_time_ <= now) {
     poll_open_tasks(now);
   }
@@ -123,7 +126,7 @@ Duration WarehouseClient::get_next_deadline() const {
   const Duration next_burst_time = burst_times_.empty() ? Duration::max() : *burst_times_.begin();
   return std::min({next_burst_time, next_arrival_time_, next_status_time_,
                    caller_.get_next_deadline(), submitter_.get_next_deadline(),
-                   reader_.get_next_deadline()});
+                   reader_.get_next_deadline(), rollouts_.get_next_deadline()});
 }
 
 void WarehouseClient::poll_open_tasks(Duration now) {

@@ -8,6 +8,7 @@
 #include "sim/world/api_caller.h"
 #include "sim/world/ledger_reader.h"
 #include "sim/world/pool_controller.h"
+#include "sim/world/rollout_client.h"
 #include "sim/world/task_feed.h"
 #include "sim/world/task_submitter.h"
 
@@ -58,6 +59,7 @@ class WarehouseClient {
   ApiCaller caller_;
   TaskSubmitter submitter_;
   LedgerReader reader_;
+  RolloutClient rollouts_;
   Duration late_outcome_timeout_;
   Duration late_outcome_deadline_{};
   Duration next_arrival_time_ = Duration::max();

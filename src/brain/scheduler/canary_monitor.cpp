@@ -1,0 +1,73 @@
+#include "brain/scheduler/canary_monitor.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+
+namespace fleetbrain {
+namespace {
+
+// Each batch counts with the median of this many, so that stalls do not.
+constexpr std::size_t kSlowdownMedianCount = 7;
+// Added to both batch times. The host's noise can double a time that no robot would notice.
+constexpr double kNegligiblePeriodFraction = 0.02;
+// One or two robots can have bad inputs.
+constexpr std::size_t kMaxUnservedRobotCount = 2;
+
+}  // namespace
+
+void CanaryMonitor::start_version(const CostModel& reference, Duration period) {
+  *this = {};
+  is_watching_ = true;
+  reference_ = reference;
+  negligible_time_ = scale_duration(period, kNegligiblePeriodFraction);
+}
+
+void CanaryMonitor::record_batch(const FinishedBatch& batch, const Result<>& result,
+                                 std::span<const InputFault> faults, bool has_usable_chunk) {
+  if (!is_watching_) {
+    return;
+  }
+  const auto exception = std::ranges::find(faults, true, &InputFault::has_raised);
+  if (batch.verdict == BatchVerdict::kFailed) {
+    fault_ = "failed: " + result.error().message;
+  } else if (exception != faults.end()) {
+    fault_ = "raised: " + exception->message;
+  } else if (batch.verdict == BatchVerdict::kUnusablySlow) {
+    fault_ = "took " + std::to_string(batch.duration / 1ms) + " ms for a batch";
+  } else if (has_usable_chunk) {
+    if (batch.has_task && !batch.request_contexts.empty()) {
+      unserved_robots_.clear();
+    }
+    record_time(batch);
+  } else if (result) {
+    for (const RequestContext& request : batch.request_contexts) {
+      if (std::ranges::count(unserved_robots_, request.robot_key) == 0) {
+        unserved_robots_.push_back(request.robot_key);
+      }
+    }
+    if (unserved_robots_.size() > kMaxUnservedRobotCount) {
+      fault_ = "had no usable chunk for " + std::to_string(unserved_robots_.size()) + " robots";
+      unserved_robots_.clear();
+    }
+  }
+}
+
+void CanaryMonitor::record_time(const FinishedBatch& batch) {
+  if (batch.pause_time > 0ns || batch.request_contexts.empty() ||
+      !reference_.is_measured(batch.size)) {
+    return;
+  }
+  recent_log_slowdowns_.push_back(std::log(
+      to_seconds(std::max(batch.duration - batch.extra_time, Duration{}) + negligible_time_) /
+      to_seconds(reference_.predict_time(batch.size) + negligible_time_)));
+  if (recent_log_slowdowns_.size() == kSlowdownMedianCount) {
+    std::array<double, kSlowdownMedianCount> values{};
+    std::ranges::partial_sort_copy(recent_log_slowdowns_, values);
+    log_slowdown_sum_ += values[kSlowdownMedianCount / 2];
+    ++batch_count_;
+    recent_log_slowdowns_.pop_front();
+  }
+}
+
+}  // namespace fleetbrain

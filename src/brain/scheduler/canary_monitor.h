@@ -1,0 +1,42 @@
+#pragma once
+
+#include <deque>
+#include <string>
+
+#include "brain/scheduler/cost_model.h"
+#include "brain/scheduler/worker_batch.h"
+#include "fleetbrain/policy.h"
+
+namespace fleetbrain {
+
+// Watches the batches of a model version that has replaced another one on this brain.
+class CanaryMonitor {
+ public:
+  // `reference` is the cost model of the previous version, and `period` the nominal one.
+  void start_version(const CostModel& reference, Duration period);
+  // `has_usable_chunk` is false if no robot of the batch can run its chunk.
+  void record_batch(const FinishedBatch& batch, const Result<>& result,
+                    std::span<const InputFault> faults, bool has_usable_chunk);
+
+  // Describes a crash, an exception, an overrun or a run of unusable chunks since the last call;
+  // empty if there was none.
+  std::string take_fault() { return std::exchange(fault_, {}); }
+  [[nodiscard]] bool has_fault() const { return !fault_.empty(); }
+  // See ModelReport.
+  [[nodiscard]] std::uint64_t get_batch_count() const { return batch_count_; }
+  [[nodiscard]] double get_log_slowdown_sum() const { return log_slowdown_sum_; }
+
+ private:
+  void record_time(const FinishedBatch& batch);
+
+  bool is_watching_ = false;
+  CostModel reference_;
+  Duration negligible_time_{};
+  std::string fault_;
+  std::vector<RobotKey> unserved_robots_;  // Since the last batch with a usable chunk.
+  std::deque<double> recent_log_slowdowns_;
+  std::uint64_t batch_count_ = 0;
+  double log_slowdown_sum_ = 0;
+};
+
+}  // namespace fleetbrain

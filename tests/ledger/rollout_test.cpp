@@ -1,0 +1,142 @@
+#include <ranges>
+
+#include "ledger/ledger_fixture.h"
+#include "ledger/state/model_records.h"
+#include "protocol/rollout_order.h"
+
+namespace fleetbrain {
+namespace {
+
+using proto::ModelRequest;
+using proto::ModelStatus;
+using testing::HasSubstr;
+
+// The four brains run v1. Robot 1 is the canary of each rollout.
+class RolloutTest : public LedgerFixture {
+ protected:
+  using LedgerFixture::LedgerFixture;
+
+  void SetUp() override {
+    ClusterConfig config = *site.config;
+    config.policy.model_version = "v1";
+    config.policy.versions = {{"v1", {}}, {"v2", {}}, {"v3", {}}};
+    site.update_config(config);
+    for (const BrainId brain_id : site.reporting_brains) {
+      site.model_versions[brain_id] = "v1";
+    }
+    LedgerFixture::SetUp();
+    run_robots(2s);
+  }
+  void run_robots(Duration duration) {
+    for (; duration > 0s; duration -= 500ms) {
+      site.advance_time(500ms);
+      for (ScriptedRobot* arm : {&robot, &other_robot}) {
+        if (arm->send_sync().move_to_standby()) {
+          arm->state.set_active_epoch(arm->state.standby_epoch());
+          arm->state.clear_standby_epoch();
+          arm->send_sync();
+        }
+      }
+    }
+  }
+  LedgerResponse change_model(ModelRequest::Action action, const std::string& version,
+                              std::uint32_t id = 0) {
+    proto::LedgerRequest request;
+    request.mutable_change_model()->set_action(action);
+    proto::Rollout& rollout = *request.mutable_change_model()->mutable_rollout();
+    rollout.set_id(id);
+    rollout.set_new_version(version);
+    rollout.set_max_slowdown_percent(20);
+    rollout.add_robots()->set_robot_id(1);
+    rollout.add_stages()->set_needs_approval(true);
+    rollout.add_stages()->set_percent(100);
+    return site.call_ledger(request);
+  }
+  void start_rollout() {
+    ASSERT_EQ(change_model(ModelRequest::ACTION_START, "v2").status(), LedgerResponse::STATUS_OK);
+    run_robots(8s);
+  }
+  ModelStatus get_model() {
+    proto::LedgerRequest request;
+    request.set_get_model("");
+    return site.call_ledger(request).model_status();
+  }
+  std::ptrdiff_t count_brains(const std::string& version) {
+    return std::ranges::count(std::views::values(site.model_versions), version);
+  }
+  std::string get_owner_version(std::uint32_t robot_id) {
+    return site.model_versions[BrainId{get_robot(robot_id).owner().brain_id()}];
+  }
+  void run_attempt(ScriptedRobot& arm, std::uint32_t robot_id, Outcome::Kind kind) {
+    const std::string id = "t" + std::to_string(task_count_++);
+    submit_task(id, {.robot_id = robot_id});
+    arm.report_outcome(arm.start_task(), kind);
+    cancel_task(id);
+  }
+
+ private:
+  int task_count_ = 0;
+};
+
+TEST_F(RolloutTest, PickAndAttemptNameTheVersionWithoutARollout) {
+  run_attempt(robot, 1, Outcome::KIND_PICKED);
+  EXPECT_THAT(read_picks(0, 0).pick_page().picks(0).model_versions(), ElementsAre("v1"));
+  EXPECT_EQ(get_version_counts(get_model().model(), "v1").picked_count(), 1);
+}
+
+TEST_F(RolloutTest, HeldStageOutlastsALeaderAndEndsByAnApproval) {
+  start_rollout();
+  site.crash_leader();
+  run_robots(8s);
+  EXPECT_EQ(get_model().wait(), ModelStatus::WAIT_APPROVAL);
+  EXPECT_EQ(count_brains("v2"), 2);
+  EXPECT_EQ(get_owner_version(1), "v2");
+  EXPECT_EQ(get_owner_version(2), "v1");
+  change_model(ModelRequest::ACTION_APPROVE, "", /*id=*/1);
+  run_robots(8s);
+  EXPECT_TRUE(is_rollout_complete(get_model().model().rollout()));
+  EXPECT_EQ(count_brains("v2"), 4);
+  change_model(ModelRequest::ACTION_ROLL_BACK, "v2");
+  run_robots(8s);
+  EXPECT_EQ(count_brains("v1"), 4);
+}
+
+TEST_F(RolloutTest, RepeatedStartChangesNothingAndAnotherVersionIsRefused) {
+  start_rollout();
+  EXPECT_EQ(change_model(ModelRequest::ACTION_START, "v2").model_status().model().rollout().id(),
+            1);
+  EXPECT_EQ(change_model(ModelRequest::ACTION_START, "v3").status(),
+            LedgerResponse::STATUS_CONFLICT);
+  EXPECT_EQ(change_model(ModelRequest::ACTION_ROLL_BACK, "v3").status(),
+            LedgerResponse::STATUS_CONFLICT);
+  EXPECT_TRUE(is_rollout_running(get_model().model().rollout()));
+}
+
+TEST_F(RolloutTest, VersionThatFailsItsGraspsIsRolledBack) {
+  start_rollout();
+  for (int index = 0; index < 300; ++index) {
+    run_attempt(other_robot, 2, Outcome::KIND_PICKED);
+  }
+  run_attempt(robot, 1, Outcome::KIND_FAILED);
+  run_robots(1s);
+  EXPECT_TRUE(is_rollout_running(get_model().model().rollout()));
+  run_attempt(robot, 1, Outcome::KIND_FAILED);
+  run_robots(8s);
+  EXPECT_THAT(get_model().model().rollout().stop_reason(), HasSubstr("version v2 failed"));
+  EXPECT_EQ(count_brains("v1"), 4);
+}
+
+class OldLedgerRolloutTest : public RolloutTest {
+ protected:
+  OldLedgerRolloutTest() : RolloutTest(kLedgerVersion5 - 1) {}
+};
+
+TEST_F(OldLedgerRolloutTest, RefusesARolloutAndStoresNoVersion) {
+  EXPECT_EQ(change_model(ModelRequest::ACTION_START, "v2").status(),
+            LedgerResponse::STATUS_CONFLICT);
+  run_attempt(robot, 1, Outcome::KIND_PICKED);
+  EXPECT_THAT(read_picks(0, 0).pick_page().picks(0).model_versions(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace fleetbrain
