@@ -19,7 +19,7 @@ function(fleetbrain_add_proto_library name)
   target_link_libraries(fleetbrain_${name} PUBLIC protobuf::libprotobuf-lite)
 endfunction()
 
-file(MAKE_DIRECTORY ${PROJECT_BINARY_DIR}/generated)
+file(MAKE_DIRECTORY ${PROJECT_BINARY_DIR}/generated/proto)
 file(GLOB schemas CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.proto)
 file(GLOB robot_schemas CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} robot*.proto)
 list(REMOVE_ITEM schemas ${robot_schemas})

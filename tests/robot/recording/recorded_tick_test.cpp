@@ -40,6 +40,7 @@ using RecordedTickTest = RobotFixture;
 
 // RobotFixture counts the allocations of recorded ticks, in every test.
 TEST_F(RecordedTickTest, MakesNoSystemCallEvenIfTheBufferIsFull) {
+  cluster.run_for(100ms);
 #ifdef __SANITIZE_THREAD__
   GTEST_SKIP() << "ThreadSanitizer maps memory for its trace";
 #endif
