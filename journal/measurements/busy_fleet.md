@@ -120,3 +120,9 @@ The arm machines are as before.
 | The other fallback: recoveries | In seeds 2 and 3 it follows an outage, a roaming gap or a scene change, or is a skipped tick |
 | Latency: the queue at the workers | It is unchanged, at 86 ms against 56. A round trip is 18 and the mean batch 41, so about 27 ms are queueing and larger batches, at workers that are 84% busy. A brain's median still follows its working arms' chunks (correlation 0.65-0.84) |
 | Cold start: three waits by design | At the median: 210 ms for the grant, most of it the robot's random delay; 55 before the first request; and 92 from the first chunk to its start. The exchange itself takes 45 |
+
+## The third question
+
+Each of those five obstacles now has a change: a robot discounts its own stalls, batches and phases are even, and the waits of a boot and a
+failover are shorter. The receive path has new threads. One host cannot carry this fleet's packets, and virtual time has no tunnel or steal
+time. Do 25 ppm for working arms and 19 kB at p10 hold on the same 90 machines' sizes, with the same three seeds?
