@@ -59,9 +59,8 @@ void ChunkSession::handle_timeout(RobotTime now) {
       cycle_.get_periodic_time() > now + get_turnaround() && !timing_.is_coverage_critical()) {
     cycle_.schedule_extra_request();
   }
-  cycle_.set_link_limits(
-      get_link().get_min_period(activity_),
-      std::min(get_link().get_earliest_request_time(activity_), timing_.get_latest_request_time()));
+  cycle_.set_link_limits(get_link().get_min_period(activity_),
+                         timing_.get_earliest_request_time(now, activity_));
   while (const std::optional<RobotTime> send_time = cycle_.poll_overdue_request(now)) {
     update_detector().suspect_owner(now);
     deliveries_.record_overdue_request(now, *send_time);

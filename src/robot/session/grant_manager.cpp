@@ -80,7 +80,7 @@ bool GrantManager::send_due_probes(RobotTime now, Duration round_trip,
     }
     message_sender_.send_message(now, standby_->endpoint, message, round_trip);
   }
-  detector_.set_min_round_interval(message_sender_.get_link().get_min_probe_interval());
+  detector_.set_min_round_interval(message_sender_.get_link().get_min_round_interval());
   return true;
 }
 

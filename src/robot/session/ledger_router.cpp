@@ -97,8 +97,8 @@ void LedgerRouter::send_probe(RobotTime now, const Endpoint& endpoint) {
 
 bool LedgerRouter::probe_seeds(RobotTime now) {
   const LinkController& link = context_.message_sender.get_link();
-  const std::vector<Endpoint> targets = seeds_.select_probe_targets(
-      now, (link.is_stalled(now) ? 4 : 2) * link.get_min_probe_interval());
+  const std::vector<Endpoint> targets =
+      seeds_.select_probe_targets(now, link.get_min_seed_probe_interval(now));
   for (const Endpoint& endpoint : targets) {
     send_probe(now, endpoint);
   }

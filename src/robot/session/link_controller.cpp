@@ -11,9 +11,6 @@
 namespace fleetbrain {
 namespace {
 
-// The target of the queueing delay at the nominal demand. It is twice this without large requests,
-// and a higher jitter replaces it.
-constexpr Duration kTargetDelay = 2500us;
 // The target doubles this often up to the minimum demand, and once for each unit of the level
 // beyond it, so that a robot that has yielded more recovers sooner. More doublings stall a full
 // cell.
@@ -47,11 +44,6 @@ constexpr double kMaxNoiseFraction = 0.8;
 // The response to an outage, and to each further consecutive loss of a large request. A robot
 // without a queue stays this far below 0, so that one such event costs it nothing.
 constexpr double kLevelStep = 0.5;
-constexpr Duration kMaxProbeInterval = 400ms;
-// No brain has answered for this long in an outage.
-constexpr Duration kOutageTime = 250ms;
-constexpr Duration kMaxGapTime = 3 * kOutageTime;
-constexpr Duration kGapProbeInterval = 100ms;
 // The delay that robots cause by returning together, on a busy link. On others it is a third.
 constexpr Duration kSurgeDelay = 90ms;
 // After an outage or a very long delay, large requests wait for a probe with less delay than this.
@@ -77,6 +69,7 @@ double divide_durations(Duration dividend, Duration divisor) {
 LinkController::LinkController(const RobotOptions& options, std::uint64_t random_seed)
     : paths_(/*max_jitter=*/options.horizon / 12),
       demand_(options),
+      video_(options),
       horizon_(options.horizon),
       random_(random_seed),
       start_(options, random_),
@@ -93,7 +86,9 @@ LinkController::LinkController(const RobotOptions& options, std::uint64_t random
 Duration LinkController::predict_surge_delay() const {
   const bool is_large_start = !has_limits_ && demand_.limits_large_requests(level_);
   const double fraction = is_large_start ? start_.get_size_weight() : (may_collapse() ? 1 : 0);
-  return std::max(scale_duration(kSurgeDelay, fraction), kSurgeDelay / 3);
+  const bool returns_with_video = video_.is_active() && level_ < demand_.get_min_size_level();
+  return std::max(scale_duration(kSurgeDelay, returns_with_video ? 0.5 : fraction),
+                  kSurgeDelay / 3);
 }
 
 void LinkController::record_uplink(RobotTime now, const Endpoint& destination,
@@ -121,6 +116,8 @@ void LinkController::record_uplink(RobotTime now, const Endpoint& destination,
 void LinkController::record_request(RobotTime now, const Endpoint& destination,
                                     const proto::ChunkRequest& request) {
   activity_ = request.activity() == proto::ACTIVITY_IDLE ? Activity::kIdle : Activity::kActive;
+  video_.record_request(now, request, get_observation_budget(activity_));
+  demand_.set_video(video_.is_active());
   period_factor_ = random_.draw_uniform(1 - kPeriodJitter, 1);
   epoch_ = request.grant().epoch();
   is_held_ = request.omits_observation();
@@ -143,6 +140,7 @@ void LinkController::record_request(RobotTime now, const Endpoint& destination,
 
 void LinkController::select_path(const Endpoint& brain, bool has_failed) {
   paths_.select_path(brain);
+  video_.record_owner_change();
   if (lossless_level_) {
     lossless_level_->is_restorable |= has_failed;
   }
@@ -150,6 +148,7 @@ void LinkController::select_path(const Endpoint& brain, bool has_failed) {
 
 void LinkController::record_downlink(RobotTime now, const Endpoint& source,
                                      const proto::DownlinkMessage& message) {
+  video_.record_downlink(now, message, /*ends_outage=*/silent_time_ >= kOutageTime);
   probe_time_.reset();
   silent_time_ = {};
   if (const RobotTime send_time{Duration{message.probe_reply().send_time_ns()}};
@@ -304,7 +303,8 @@ Duration LinkController::compute_target_delay() const {
   const double doubling_count = kTargetDoublingCount * fraction * fraction * fraction +
                                 std::max(level_ - demand_.get_min_rate_level(), 0.0);
   const Duration jitter = get_path().get_jitter();
-  const Duration nominal_target = std::max(is_large ? kTargetDelay : 2 * kTargetDelay, jitter / 2);
+  const Duration nominal_target = std::max(
+      scale_duration(kTargetDelay, is_large ? demand_.get_target_factor(level_) : 2), jitter / 2);
   const Duration noise =
       std::clamp(scale_duration(get_path().get_packet_jitter() - kTargetDelay, kPacketJitterCount),
                  0ns, kMaxNoise);
@@ -373,9 +373,10 @@ Duration LinkController::get_min_period(Activity activity) const {
 
 // A robot that is alone on a slow link finds no queue until its requests overlap.
 double LinkController::get_max_bytes() const {
-  return std::min(kMaxTransferFraction * to_seconds(demand_.get_nominal_period()) *
-                      get_path().get_bytes_per_second(),
-                  get_path().get_burst_limit().get_max_bytes());
+  return video_.convert_to_budget(
+      std::min(kMaxTransferFraction * to_seconds(demand_.get_nominal_period()) *
+                   get_path().get_bytes_per_second(),
+               get_path().get_burst_limit().get_max_bytes()));
 }
 
 bool LinkController::is_stalled(RobotTime now) const {
@@ -405,6 +406,9 @@ RobotTime LinkController::get_earliest_request_time(Activity activity) const {
 }
 
 Duration LinkController::get_queueing_allowance() const {
+  if (video_.is_traffic_rising()) {
+    return get_max_link_delay();
+  }
   const Duration peak_delay = has_spare_airtime() ? 0ns : delays_.get_peak();
   return std::min(2 * std::max(predict_delay(), peak_delay), get_max_link_delay());
 }
@@ -414,41 +418,6 @@ Duration LinkController::get_min_start_delay(Activity activity) const {
   return activity == Activity::kIdle && demand_.limits_large_requests(level_)
              ? std::min(horizon_, kMaxFailoverTime) * 2 / 5
              : 0ns;
-}
-
-Duration LinkController::get_min_probe_interval() const {
-  const bool is_at_risk = may_collapse();
-  Duration interval = silent_time_ >= kOutageTime ? (is_at_risk ? silent_time_ : kOutageTime) : 0ns;
-  // Frequent small requests show the end of an outage by themselves. Probes that replace large ones
-  // are at most a period apart, although their intervals vary by half.
-  const Duration period = demand_.get_period(level_, activity_);
-  if (get_path().is_request_fragmented()) {
-    interval = std::min(interval, is_at_risk ? period : period * 2 / 3);
-  } else if (!is_at_risk && get_path().get_request_interval() > kOutageTime / 2) {
-    interval = std::min(interval, period);
-  }
-  // Unanswered probes are then more likely to be queued than lost.
-  if (probe_time_ && is_at_risk) {
-    // An active robot that has yielded nothing yet loses more by waiting than its probes cost.
-    const bool probes_sooner = activity_ == Activity::kActive && level_ < LinkDemand::kIdleLevel;
-    const double fraction = std::min(level_ / LinkDemand::kIdleLevel, probes_sooner ? 0.3 : 1.0);
-    interval = std::max(interval, scale_duration(kOutageTime, fraction));
-  }
-  // A cell that can stall shows peaks of delay first. Without any, once the level has settled, a
-  // short silence is probably a roaming gap, whose end must show soon.
-  if (activity_ == Activity::kActive && silent_time_ < kMaxGapTime && recovery_progress_ <= 0 &&
-      !has_delay_peaks()) {
-    interval = std::min(interval, kGapProbeInterval);
-  }
-  if (get_path().is_brain_at_packet_limit()) {
-    interval = std::max(interval, get_packet_limit_gap());
-  }
-  interval =
-      std::max({interval, surge_delay_, 2 * std::min(delays_.get_newest(), predict_delay())});
-  // No chunk is of use after such a round trip, whether or not it has become the base delay.
-  const Duration excess_round_trip =
-      std::min(2 * get_path().get_round_trip() - horizon_, kMaxProbeInterval * 3 / 2);
-  return std::max(std::min(interval, kMaxProbeInterval), excess_round_trip);
 }
 
 Duration LinkController::get_pacing_time(std::size_t message_bytes) const {

@@ -6,6 +6,7 @@
 #include "robot/session/path_table.h"
 #include "robot/session/stall_monitor.h"
 #include "robot/session/start_schedule.h"
+#include "robot/session/video_control.h"
 #include "support/common/random.h"
 
 namespace fleetbrain {
@@ -34,13 +35,19 @@ class LinkController {
   [[nodiscard]] Duration get_min_period(Activity activity) const;
   // In bytes of tensor data; 0 for no budget.
   [[nodiscard]] std::size_t get_observation_budget(Activity activity) const {
-    return demand_.get_observation_budget(get_level(), activity, get_max_bytes());
+    return video_.limit_budget(
+        demand_.get_observation_budget(get_level(), activity, get_max_bytes()));
   }
   // The round trip without a queue; 0 while it is unknown.
   [[nodiscard]] Duration get_base_delay() const { return get_path().get_base_delay(); }
   [[nodiscard]] Duration get_boot_delay() const { return start_.get_boot_delay(); }
   // It applies to retries and other extra requests too.
   [[nodiscard]] RobotTime get_earliest_request_time(Activity activity) const;
+  // The same for a request of `due_time` with video. It applies as far as the coverage allows.
+  [[nodiscard]] RobotTime get_earliest_frame_time(RobotTime due_time) const {
+    return video_.get_earliest_request_time(due_time, get_base_delay(),
+                                            delays_.get_mean() > kTargetDelay);
+  }
   // If true, the robot sends probes instead of requests. A prompt reply ends that.
   [[nodiscard]] bool is_stalled(RobotTime now) const;
   // The time that a reply may spend in a queue that the round trips do not show yet.
@@ -49,6 +56,9 @@ class LinkController {
   [[nodiscard]] Duration get_min_start_delay(Activity activity) const;
   // More frequent probes would only lengthen the queue.
   [[nodiscard]] Duration get_min_probe_interval() const;
+  // The same for the rounds to the owner and the standby, and for those to all seeds.
+  [[nodiscard]] Duration get_min_round_interval() const;
+  [[nodiscard]] Duration get_min_seed_probe_interval(RobotTime now) const;
   // The link has a queue far above the target.
   [[nodiscard]] bool is_congested() const;
   // The link is busy, and its delays have not ruled out a queue. A silence may then be a collapse,
@@ -73,6 +83,13 @@ class LinkController {
   void fill_report(proto::LinkReport& report) const;
 
  private:
+  // The target of the queueing delay at the nominal demand. It is twice this without large
+  // requests, and a higher jitter replaces it.
+  static constexpr Duration kTargetDelay = 2500us;
+  static constexpr Duration kMaxProbeInterval = 400ms;
+  // No brain has answered for this long in an outage.
+  static constexpr Duration kOutageTime = 250ms;
+
   struct ProbeSample {
     RobotTime time;
     Duration round_trip;
@@ -97,6 +114,9 @@ class LinkController {
   [[nodiscard]] double get_level() const;
   // The robot has yielded to a queue, or has not yet reached its nominal large requests.
   [[nodiscard]] bool is_busy() const;
+  [[nodiscard]] bool is_video_outage() const {
+    return video_.is_active() && silent_time_ >= kOutageTime;
+  }
   [[nodiscard]] bool has_delay_peaks() const;
   [[nodiscard]] double get_relative_long_term_delay() const;
   [[nodiscard]] Duration predict_delay() const;
@@ -115,6 +135,7 @@ class LinkController {
 
   PathTable paths_;
   LinkDemand demand_;
+  VideoControl video_;
   Duration horizon_;
   Random random_;
   StartSchedule start_;

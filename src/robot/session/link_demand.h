@@ -14,6 +14,7 @@ inline constexpr std::size_t kLargeRequestBytes = 3500;
 //   Level                      What falls
 //   up to 0                    nothing
 //   to kIdleLevel              an idle robot's rate and size, to their minimum
+//   one more unit, with video  nothing; a queue lowers the rate, by VideoControl
 //   to get_full_rate_level()   an active robot's size, to its minimum; then nothing for one unit
 //   to get_min_rate_level()    an active robot's rate, to its minimum
 //   to get_shedding_level()    nothing
@@ -30,6 +31,11 @@ class LinkDemand {
   // Takes the nominal and minimum rates from the owner.
   void update_limits(const proto::RequestSchedule& schedule, double level);
 
+  void set_video(bool has_video) { full_size_level_ = kIdleLevel + (has_video ? 1 : 0); }
+
+  // Multiplies the target of the queueing delay. VideoControl bounds a queue of video, whose small
+  // frames gain little from a lower quality, so the size falls only for a longer queue.
+  [[nodiscard]] double get_target_factor(double level) const;
   [[nodiscard]] double get_nominal_bytes() const { return nominal_bytes_; }
   [[nodiscard]] Duration get_nominal_period() const { return nominal_period_; }
   [[nodiscard]] Duration get_period(double level, Activity activity) const;
@@ -41,7 +47,7 @@ class LinkDemand {
 
   // Whether the level determines the airtime of large requests of active robots.
   [[nodiscard]] bool limits_large_requests(double level) const;
-  [[nodiscard]] double get_min_size_level() const { return kIdleLevel + size_range_; }
+  [[nodiscard]] double get_min_size_level() const { return full_size_level_ + size_range_; }
   [[nodiscard]] double get_full_rate_level() const {
     return get_min_size_level() + std::min(size_range_, 1.0);
   }
@@ -52,6 +58,7 @@ class LinkDemand {
  private:
   double nominal_bytes_;
   double min_bytes_;
+  double full_size_level_ = kIdleLevel;
   double size_range_;  // In units of the level.
   Duration horizon_;
   Duration nominal_period_;

@@ -71,6 +71,14 @@ RobotTime SessionTiming::get_failover_deadline() const {
   return publisher_.get_coverage_end() - get_round_trip() - get_turnaround();
 }
 
+RobotTime SessionTiming::get_earliest_request_time(RobotTime now, Activity activity) const {
+  const RobotTime frame_time =
+      std::min(link_.get_earliest_frame_time(std::max(now, cycle_.get_periodic_time())),
+               std::max(now, publisher_.get_coverage_end()) - get_turnaround());
+  return std::min(std::max(link_.get_earliest_request_time(activity), frame_time),
+                  latest_request_time_);
+}
+
 bool SessionTiming::is_coverage_critical() const {
   return cycle_.get_periodic_time() + get_turnaround() > get_failover_deadline();
 }
@@ -124,7 +132,7 @@ FailoverDetector::Timing SessionTiming::get_detector_timing() const {
       .min_round_trip = get_round_trips().get_min_round_trip(),
       .round_trip = get_round_trips().has_sample() ? get_round_trip() : hold_time_ / 2,
       .hold_time = hold_time_,
-      .min_round_interval = link_.get_min_probe_interval(),
+      .min_round_interval = link_.get_min_round_interval(),
       // The loss of fragmented requests says little about single packets.
       .probe_loss_rate = link_.is_request_fragmented() ? 0 : 2 * link_.get_path().get_loss_rate(),
       .has_spare_airtime = link_.has_spare_airtime(),

@@ -38,7 +38,8 @@ class SessionTiming {
   [[nodiscard]] Duration get_margin() const;
   // After this time, a failover cannot prevent fallback.
   [[nodiscard]] RobotTime get_failover_deadline() const;
-  [[nodiscard]] RobotTime get_latest_request_time() const { return latest_request_time_; }
+  // As link control and P4 allow it.
+  [[nodiscard]] RobotTime get_earliest_request_time(RobotTime now, Activity activity) const;
   // After one more failed request, a failover would be too late to prevent fallback.
   [[nodiscard]] bool is_coverage_critical() const;
   // The next request and its chunk are worth a copy on a link with any loss.

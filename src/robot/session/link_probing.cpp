@@ -1,0 +1,72 @@
+#include <algorithm>
+
+#include "robot/session/link_controller.h"
+
+// How often a LinkController allows probes.
+namespace fleetbrain {
+namespace {
+
+// A roaming gap lasts at most this many times kOutageTime.
+constexpr int kMaxGapOutageCount = 3;
+constexpr Duration kGapProbeInterval = 100ms;
+
+}  // namespace
+
+Duration LinkController::get_min_probe_interval() const {
+  // Video fills a cell with so many arms that their probes and syncs would delay their return.
+  if (is_video_outage()) {
+    return kMaxProbeInterval;
+  }
+  const bool is_at_risk = may_collapse();
+  Duration interval = silent_time_ >= kOutageTime ? (is_at_risk ? silent_time_ : kOutageTime) : 0ns;
+  // Frequent small requests show the end of an outage by themselves. Probes that replace large ones
+  // are at most a period apart, although their intervals vary by half.
+  const Duration period = demand_.get_period(level_, activity_);
+  if (get_path().is_request_fragmented()) {
+    interval = std::min(interval, is_at_risk ? period : period * 2 / 3);
+  } else if (!is_at_risk && get_path().get_request_interval() > kOutageTime / 2) {
+    interval = std::min(interval, period);
+  }
+  // Unanswered probes are then more likely to be queued than lost.
+  if (probe_time_ && is_at_risk) {
+    // An active robot that has yielded nothing yet loses more by waiting than its probes cost.
+    const bool probes_sooner = activity_ == Activity::kActive && level_ < LinkDemand::kIdleLevel;
+    const double fraction = std::min(level_ / LinkDemand::kIdleLevel, probes_sooner ? 0.3 : 1.0);
+    interval = std::max(interval, scale_duration(kOutageTime, fraction));
+  }
+  // A cell that can stall shows peaks of delay first. Without any, once the level has settled, a
+  // short silence is probably a roaming gap, whose end must show soon.
+  if (activity_ == Activity::kActive && silent_time_ < kMaxGapOutageCount * kOutageTime &&
+      recovery_progress_ <= 0 && !has_delay_peaks()) {
+    interval = std::min(interval, kGapProbeInterval);
+  }
+  if (get_path().is_brain_at_packet_limit()) {
+    interval = std::max(interval, get_packet_limit_gap());
+  }
+  interval =
+      std::max({interval, surge_delay_, 2 * std::min(delays_.get_newest(), predict_delay())});
+  // No chunk is of use after such a round trip, whether or not it has become the base delay.
+  const Duration excess_round_trip =
+      std::min(2 * get_path().get_round_trip() - horizon_, kMaxProbeInterval * 3 / 2);
+  return std::max(std::min(interval, kMaxProbeInterval), excess_round_trip);
+}
+
+// A round of probes takes less airtime than a request, so a robot that had its full rate before the
+// outage may send them at that rate.
+Duration LinkController::get_min_round_interval() const {
+  if (is_video_outage() && activity_ == Activity::kActive &&
+      level_ < demand_.get_full_rate_level()) {
+    return std::max(demand_.get_nominal_period(),
+                    2 * std::min(delays_.get_newest(), delays_.get_mean()));
+  }
+  // Such a cell shows no queue until it is almost full, and then probes alone can stall it. Any
+  // brain's reply restores the fast rounds that detect a failed owner.
+  const bool is_unanswered = video_.is_active() && probe_time_;
+  return std::max(get_min_probe_interval(), is_unanswered ? kGapProbeInterval : 0ns);
+}
+
+Duration LinkController::get_min_seed_probe_interval(RobotTime now) const {
+  return (is_stalled(now) || is_video_outage() ? 4 : 2) * get_min_probe_interval();
+}
+
+}  // namespace fleetbrain
