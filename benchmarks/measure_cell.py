@@ -2,6 +2,7 @@
 """Measures what one Wi-Fi cell carries in fleetsim's contention model. See docs/wifi.md.
 
 capacity:   arms per cell against rate and frame size, for fleetbrain and for the envelope.
+codecs:     arms per cell against image quality, for JPEG, video and the envelope of each.
 staggering: the largest frame and the mean batch size for each arrangement of request times.
 
 Build first: scripts/build.sh fleetsim wifi_open_loop
@@ -30,6 +31,10 @@ BATCH_BASE_MS, PER_ROBOT_MS, MAX_BATCH, WORKER_COUNT = 31, 11, 4, 6
 SEARCH_RESOLUTION = 1.03
 CAPACITY_STYLES = {"fleetbrain": ("C0", "o-"), "envelope, random phases": ("black", "--"),
                    "envelope, staggered": ("gray", ":")}
+CODEC_STYLES = {"JPEG": ("C0", "o-"), "JPEG, envelope": ("C0", "--"),
+                "video": ("C1", "o-"), "video, envelope": ("C1", "--")}
+# For the comparison of codecs, 70% of the arms work, and the others are held.
+BUSY_FRACTION, BUSY_TASKS_PER_HOUR, INTER_FRAME_RATIO = 0.7, 600, 0.25
 
 Row = dict[str, float]
 
@@ -50,9 +55,11 @@ class Cell:
     wifi: dict[str, Any]
     seed: int
 
-    def run_open_loop(self, rate_hz: int, frame_bytes: int, arm_count: int, phases: str) -> Any:
+    def run_open_loop(self, rate_hz: int, frame_bytes: int, arm_count: int, phases: str,
+                      **overrides: float) -> Any:
         options = {"seed": self.seed, "active_hz": rate_hz, "active_bytes": frame_bytes,
-                   "idle_bytes": frame_bytes, "stations": arm_count, "phases": phases, **self.wifi}
+                   "idle_bytes": frame_bytes, "stations": arm_count, "phases": phases, **self.wifi,
+                   **overrides}
         return json.loads(subprocess.check_output([
             self.binary_directory / "wifi_open_loop",
             *(f"--{name.replace('_', '-')}={value}" for name, value in options.items())]))
@@ -60,10 +67,14 @@ class Cell:
     def carries_load(self, rate_hz: int, frame_bytes: int, arm_count: int, phases: str) -> bool:
         return bool(self.run_open_loop(rate_hz, frame_bytes, arm_count, phases)["is_sustainable"])
 
-    def carries_fleet(self, rate_hz: int, frame_bytes: int, arm_count: int) -> bool:
-        """Runs the production cores, with brains that could serve every arm at `rate_hz`."""
+    def carries_fleet(self, rate_hz: int, frame_bytes: int, arm_count: int,
+                      codec: str | None = None) -> bool:
+        """Runs the production cores, with brains that could serve every arm at `rate_hz`.
+
+        A `codec` selects the workload of the comparison of codecs.
+        """
         brain_hz = 1e3 * WORKER_COUNT * MAX_BATCH / (BATCH_BASE_MS + PER_ROBOT_MS * MAX_BATCH)
-        scenario = {
+        scenario: dict[str, Any] = {
             "seed": self.seed, "warmup_s": 15, "duration_s": 30, "drain_s": 0,
             "brains": {"count": 3 + int(arm_count * rate_hz / brain_hz), "replicas": 3,
                        "workers": WORKER_COUNT},
@@ -75,6 +86,10 @@ class Cell:
             "sites": [{"name": "north", "robots": arm_count, "robots_per_access_point": arm_count}],
             "expect": {"min_active_chunk_rate_hz": 0.9 * rate_hz,
                        "max_avoidable_fallback_ppm": 1000}}
+        if codec:
+            scenario["control"]["codec"] = codec
+            scenario["policy"]["idle"] = "hold"
+            scenario["tasks"] = {"per_robot_hour": BUSY_TASKS_PER_HOUR}
         text = "".join(f"{key} = {render_toml(value)}\n" for key, value in scenario.items())
         status = run_scenario(self.binary_directory / "fleetsim", text,
                               ["--virtual", "--threads=1"], (0, 1, 3))["exit_status"]
@@ -91,6 +106,18 @@ class Cell:
         arm_count = find_largest(lambda count: self.carries_fleet(rate_hz, frame_bytes, count),
                                  envelope, MAX_STATION_COUNT)
         return dict(zip(CAPACITY_STYLES, (arm_count, envelope, find_envelope("staggered"))))
+
+    def measure_codecs(self, rate_hz: int, jpeg_bytes: int) -> Row:
+        def measure_codec(codec: str, wire_bytes: int) -> tuple[int, int]:
+            envelope = find_largest(lambda count: bool(self.run_open_loop(
+                rate_hz, wire_bytes, count, "random", active_fraction=BUSY_FRACTION,
+                idle_bytes=1)["is_sustainable"]), 150, MAX_STATION_COUNT)
+            return find_largest(lambda count: self.carries_fleet(rate_hz, jpeg_bytes, count, codec),
+                                envelope, MAX_STATION_COUNT), envelope
+
+        return dict(zip(CODEC_STYLES, (
+            *measure_codec("jpeg", jpeg_bytes),
+            *measure_codec("video", round(INTER_FRAME_RATIO * jpeg_bytes)))))
 
     def measure_staggering(self, rate_hz: int, phases: str) -> Row:
         frame_bytes = find_largest(lambda size: self.carries_load(rate_hz, size, 300, phases),
@@ -120,15 +147,16 @@ def measure_table(arguments: argparse.Namespace, measure_row: Callable[[Cell, in
     return table
 
 
-def draw_capacity(arguments: argparse.Namespace, table: dict[tuple[int, Any], list[Row]]) -> None:
+def draw_capacity(arguments: argparse.Namespace, table: dict[tuple[int, Any], list[Row]],
+                  styles: dict[str, tuple[str, str]], size_label: str) -> None:
     figure = create_figure()
     all_axes = figure.subplots(1, len(arguments.rates), sharey=True, squeeze=False)[0]
     for axes, rate_hz in zip(all_axes, arguments.rates):
-        for label, style in CAPACITY_STYLES.items():
+        for label, style in styles.items():
             samples = [[row[label] for row in table[rate_hz, size]] for size in arguments.sizes]
             draw_samples(axes, arguments.sizes, samples, label, style)
         axes.set(title=f"Arms per cell, with working arms at {rate_hz} Hz", xscale="log",
-                 xlabel="Frame size (bytes)")
+                 xlabel=size_label)
     all_axes[0].set_ylim(bottom=0)
     all_axes[0].legend(fontsize="small")
     save_figure(figure, arguments.output)
@@ -137,7 +165,7 @@ def draw_capacity(arguments: argparse.Namespace, table: dict[tuple[int, Any], li
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__,
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("measurement", choices=["capacity", "staggering"])
+    parser.add_argument("measurement", choices=["capacity", "codecs", "staggering"])
     for name, default in (("rates", "5,10"), ("sizes", "256,4000,12000,30000,65536"),
                           ("seeds", "1,2,3")):
         parser.add_argument(f"--{name}", type=parse_integers, default=default,
@@ -154,7 +182,10 @@ def main() -> None:
         parser.error(f"--rates={arguments.rates} must be positive multiples of {MIN_RATE_HZ}")
     if arguments.measurement == "capacity":
         table = measure_table(arguments, Cell.measure_capacity, "frame bytes", arguments.sizes)
-        draw_capacity(arguments, table)
+        draw_capacity(arguments, table, CAPACITY_STYLES, "Frame size (bytes)")
+    elif arguments.measurement == "codecs":
+        table = measure_table(arguments, Cell.measure_codecs, "bytes as JPEG", arguments.sizes)
+        draw_capacity(arguments, table, CODEC_STYLES, "Image quality (bytes as JPEG)")
     else:
         measure_table(arguments, Cell.measure_staggering, "phases",
                       ["random", "staggered", "batched"])
