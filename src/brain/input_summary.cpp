@@ -15,7 +15,7 @@ InputSummary summarize_input(const PolicyInput& input) {
   }
   std::uint32_t hash = 0;
   std::memcpy(&hash, derive_key({}, "input", content).data(), sizeof(hash));
-  return {input.delay, input.previous_plan.step, hash};
+  return {input.delay, input.previous_plan.step, hash, input.cache};
 }
 
 }  // namespace fleetbrain

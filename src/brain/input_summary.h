@@ -9,6 +9,7 @@ struct InputSummary {
   Duration delay{};
   Duration plan_step{};
   std::uint32_t content_hash = 0;
+  std::optional<CacheUse> cache;
 };
 
 // Call it once the input has its state and its motion.

@@ -64,7 +64,15 @@ Result<InputFidelity> InputReplayer::rebuild_input(proto::ChunkRequest& request,
   if (!has_plan || !chunk.has_input_summary()) {
     return InputFidelity::kNone;
   }
-  return has_state && summarize_input(input).content_hash == summary.content_hash()
+  input.cache.reset();
+  if (summary.has_cache_id()) {
+    // Each owner has its own ids.
+    const std::uint64_t cache_id = summary.cache_id() ^ (chunk.epoch() << 40);
+    input.cache = {cache_id, 0, Duration{summary.cache_age_ns()}, summary.cache_age_ns() == 0};
+    has_brains_cache_ |= input.cache->needs_refresh;
+  }
+  return has_state && (!input.cache || has_brains_cache_) &&
+                 summarize_input(input).content_hash == summary.content_hash()
              ? InputFidelity::kExact
              : InputFidelity::kApproximate;
 }

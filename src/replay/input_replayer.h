@@ -12,7 +12,7 @@ enum class InputFidelity : std::uint8_t {
   // The policy did not run, or the request needs a chunk or a picture that was not recorded.
   kNone = 0,
   kExact = 1,
-  // The motion or the state differs from the brain's, as after a lost chunk.
+  // The motion, the state or the cache differs from the brain's, as after a lost chunk.
   kApproximate = 2,
 };
 
@@ -24,6 +24,8 @@ class InputReplayer {
   // Call it once for each answered request, in the order of their sequences. It takes the
   // request's tensors.
   Result<InputFidelity> rebuild_input(proto::ChunkRequest& request, const proto::Chunk& chunk);
+  // The policy may have run for a request that the replay skips.
+  void skip_request() { has_brains_cache_ = false; }
   // Of the newest call, unless it returned kNone.
   [[nodiscard]] PolicyInput& get_input() { return request_.input; }
 
@@ -32,6 +34,7 @@ class InputReplayer {
   PlanChain plan_;
   AttachmentChain attachments_;
   QueuedRequest request_;
+  bool has_brains_cache_ = false;  // The replay has had every input since the cache's last refresh.
 };
 
 }  // namespace fleetbrain

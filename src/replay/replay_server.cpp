@@ -102,6 +102,7 @@ Result<> replay_request(std::span<const JointSpecification> joints, InputReplaye
   }
   RETURN_IF_ERROR(write_all(STDOUT_FILENO, std::string(1, static_cast<char>(fidelity))));
   if (fidelity == InputFidelity::kNone) {
+    inputs.skip_request();
     return {};
   }
   inputs.get_input().decoded_tensors = *tensors;

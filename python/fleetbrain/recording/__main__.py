@@ -8,6 +8,7 @@ import traceback
 from typing import NoReturn
 
 import fleetbrain.policy
+from fleetbrain.policy.caches import RefreshFunction
 from fleetbrain.recording import RecordingError, read_metadata, replay_policy
 
 DIFFERENCE_EXIT_STATUS = 1
@@ -15,12 +16,14 @@ ERROR_EXIT_STATUS = 2
 
 
 def print_comparisons(arguments: argparse.Namespace,
-                      compute_chunks: fleetbrain.policy.PolicyFunction) -> bool:
+                      compute_chunks: fleetbrain.policy.PolicyFunction,
+                      refresh_caches: RefreshFunction | None) -> bool:
     """Returns whether every exact input has reproduced its chunk."""
     exact_count = approximate_count = difference_count = 0
     start_time_ns = None
     print(f"{'TIME_S':>8} {'SEQUENCE':>12} {'MAX_ERROR':>10}  RESULT")
-    for comparison in replay_policy(arguments.recording, compute_chunks, arguments.program):
+    for comparison in replay_policy(arguments.recording, compute_chunks, arguments.program,
+                                    refresh_caches):
         exchange, errors = comparison.exchange, comparison.position_errors
         start_time_ns = start_time_ns or exchange.time_ns
         result = "equal"
@@ -56,8 +59,9 @@ def main() -> None:
         parser.error(f"--tolerance={arguments.tolerance}, expected 0 or more")
 
     def serve_recording(compute_chunks: fleetbrain.policy.PolicyFunction, *_: object,
-                        **__: object) -> NoReturn:
-        sys.exit(0 if print_comparisons(arguments, compute_chunks) else DIFFERENCE_EXIT_STATUS)
+                        refresh_caches: RefreshFunction | None = None, **__: object) -> NoReturn:
+        is_equal = print_comparisons(arguments, compute_chunks, refresh_caches)
+        sys.exit(0 if is_equal else DIFFERENCE_EXIT_STATUS)
 
     # The program runs as a brain would start it, but its serve_policy gets the recording.
     setattr(fleetbrain.policy, "serve_policy", serve_recording)

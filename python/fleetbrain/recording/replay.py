@@ -4,16 +4,17 @@ import math
 import socket
 import struct
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fleetbrain.policy import Chunk, Joint, Observation, PolicyFunction, protocol
+from fleetbrain.policy import Batch, Chunk, Joint, Observation, PolicyFunction, protocol
 from fleetbrain.policy.attachments import convert_outputs
-from fleetbrain.policy.chunk_encoding import ChunkEncoder
+from fleetbrain.policy.caches import CacheStore, RefreshFunction
+from fleetbrain.policy.chunk_encoding import ChunkEncoder, EncodedChunk
 from fleetbrain.policy.worker import decode_joint
 from fleetbrain.recording.mcap import RecordingError
 from fleetbrain.recording.messages import FilePath, Message, read_messages
@@ -27,7 +28,7 @@ SIZE_PREFIX = struct.Struct("<I")
 class Exchange:
     """What a brain gave its policy, and what the policy returned. `time_ns` is Unix time.
 
-    Unless `is_exact`, the committed motion, previous plan or state differs from the brain's.
+    Unless `is_exact`, the committed motion, previous plan, state or cache differs from the brain's.
     """
 
     sequence: int
@@ -118,7 +119,7 @@ def exchange_messages(connection: protocol.Connection, path: FilePath,
         batch_request = protocol.BatchRequest(connection)
         [chunk] = compute_chunks(batch_request.decode_batch(range(1), joints))
         connection.send_chunks(
-            [encoder.encode_chunk(None) if chunk is None else encoder.convert_chunk(chunk)])
+            [EncodedChunk(None, b"") if chunk is None else encoder.convert_chunk(chunk)])
         [size] = SIZE_PREFIX.unpack(connection.receive_bytes(SIZE_PREFIX.size).tobytes())
         reply = entry.chunk.FromString(connection.receive_bytes(size).tobytes())
         yield (Exchange(entry.chunk.sequence, entry.time_ns,
@@ -182,12 +183,20 @@ def compute_output_errors(first: Chunk, second: Chunk) -> dict[str, float]:
 
 
 def replay_policy(path: FilePath, compute_chunks: PolicyFunction,
-                  program: FilePath = "fleetbrain") -> Iterator[Comparison]:
-    """Calls a function of serve_policy for each result of read_exchanges, as a batch of one.
+                  program: FilePath = "fleetbrain",
+                  refresh_caches: RefreshFunction | None = None) -> Iterator[Comparison]:
+    """Calls the functions of serve_policy for each result of read_exchanges, as a batch of one.
 
     Its exceptions propagate, and a chunk that a brain would refuse raises ValueError or TypeError.
     """
-    for exchange, chunk in run_replay(path, compute_chunks, program):
+    caches = CacheStore({"has_refresh": refresh_caches is not None, "max_bytes": math.inf,
+                         "idle_timeout_s": math.inf}, refresh_caches, None)
+
+    def call_policy(batch: Batch) -> Sequence[Chunk | None]:
+        caches.open_caches(batch)
+        return compute_chunks(batch)
+
+    for exchange, chunk in run_replay(path, call_policy, program):
         joints = exchange.observation.joints
         if chunk is None:
             yield Comparison(exchange, None, np.full(len(joints), math.inf), {})

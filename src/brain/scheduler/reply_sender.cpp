@@ -227,6 +227,11 @@ void ReplySender::transmit_chunk(BrainTime now, const RequestContext& request_co
     chunk.mutable_input_summary()->set_delay_ns(summary.delay.count());
     chunk.mutable_input_summary()->set_plan_step_ns(summary.plan_step.count());
     chunk.mutable_input_summary()->set_content_hash(summary.content_hash);
+    if (summary.cache) {
+      chunk.mutable_input_summary()->set_cache_id(summary.cache->id);
+      chunk.mutable_input_summary()->set_cache_age_ns(
+          summary.cache->needs_refresh ? 0 : summary.cache->age.count());
+    }
   }
   chunk.clear_outputs();
   chunk.clear_policy_state();

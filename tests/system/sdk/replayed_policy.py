@@ -3,6 +3,7 @@
 Usage: replayed_policy.py AMPLITUDE [LOG_PATH]. It appends each observation and chunk to LOG_PATH.
 """
 
+import os
 import pickle
 import sys
 
@@ -17,7 +18,7 @@ def compute_chunk(observation: Observation, amplitude: float) -> Chunk:
     """Oscillates the first joint about a centre that depends on the input."""
     plan = observation.previous_plan
     centre = amplitude + 0.01 * (
-        observation.delay_s + len(observation.state) / 7
+        observation.cache.get("position", 0) + observation.delay_s + len(observation.state) / 7
         + (float(plan.positions[-1, 0]) if plan else 0)
         + sum(float(np.mean(tensor)) for tensor in observation.tensors.values()) / 255)
     times = np.arange(20) * STEP_S
@@ -31,6 +32,11 @@ def compute_chunk(observation: Observation, amplitude: float) -> Chunk:
                  state=bytes(len(observation.state) % 7 + 1))
 
 
+def refresh_caches(batch: list[Observation]) -> None:
+    for observation in batch:
+        observation.cache["position"] = float(observation.joint_positions[0])
+
+
 def compute_chunks(batch: list[Observation]) -> list[Chunk]:
     chunks = [compute_chunk(observation, float(sys.argv[1])) for observation in batch]
     for path in sys.argv[2:]:
@@ -40,4 +46,5 @@ def compute_chunks(batch: list[Observation]) -> list[Chunk]:
 
 
 if __name__ == "__main__":
-    serve_policy(compute_chunks)
+    serve_policy(compute_chunks,
+                 refresh_caches=refresh_caches if "HAS_SLOW_STAGE" in os.environ else None)

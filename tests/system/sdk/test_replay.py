@@ -21,7 +21,7 @@ from local_cluster import BINARY_DIRECTORY, LocalCluster, run_fleetbrain
 from replayed_policy import compute_chunk
 from robot_link import start_link
 from test_images import PLANAR_IMAGE
-from test_policy_adapters import configure_policy
+from test_policy_adapters import ClusterFactory, configure_policy
 from toy_arm import ToyArm
 
 PROGRAM = BINARY_DIRECTORY / "fleetbrain"
@@ -159,6 +159,27 @@ def test_outputs_and_state_are_recorded_and_compared(run_directory: Path) -> Non
     assert ("amplitude", float(np.float32(AMPLITUDE))) in {
         (output.name, output.value) for message in read_messages(path, ["/ticks"])
         for output in message.body.outputs}
+
+
+def test_two_stage_policy_gets_the_brains_refreshes(create_cluster: ClusterFactory, tmp_path: Path,
+                                                    monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("HAS_SLOW_STAGE", "1")
+    cluster = create_cluster(brain_count=1)
+    command = ["env", "HAS_SLOW_STAGE=1", sys.executable, "-B", str(POLICY_PATH), str(AMPLITUDE)]
+    configure_policy(cluster, "python", f"[policy.python]\ncommand = {command}\n[policy.cache]\n"
+                                        "robot_mib = 1\nworker_mib = 64\nrefresh_rate_hz = 2\n")
+    cluster.bootstrap_brains()
+    cluster.start_brains()
+    submit_task(cluster, "t1", {"item": [3, 3, 3]})
+    with start_runtime(cluster, recording=RecordingOptions(tmp_path, duration_s=2)) as runtime:
+        run_chunks(TwoCameraArm(runtime), 33)
+        runtime.save_recording()
+    path = find_recording(tmp_path, "call")
+    refresh_flags = [exchange.observation.cache_use[2] for exchange in read_exchanges(path, PROGRAM)
+                     if exchange.is_exact]
+    assert 0 < sum(refresh_flags) < len(refresh_flags) / 2
+    result = run_replay(path, POLICY_PATH, AMPLITUDE)
+    assert result.returncode == 0 and "\n0 of " in result.stdout, result
 
 
 def test_chunks_of_other_steps_and_turns_are_comparable() -> None:
