@@ -423,8 +423,8 @@ paths:
           in: query
           description: A mode, or `local` for starting, no_reply, refused and offline together
           schema:
-            enum: [unknown, cloud, starting, no_reply, refused, offline, disabled, local,
-                   quarantined, suspended]
+            enum: [unknown, cloud, starting, no_reply, refused, offline, disabled, taken_over,
+                   local, quarantined, suspended, paused, needs_help]
         - {name: access_point, in: query, schema: {type: string}}
         - name: after
           in: query
@@ -500,6 +500,105 @@ paths:
       parameters: [{$ref: "#/components/parameters/reason"}]
       responses:
         "200": *robot_response
+        "429": {$ref: "#/components/responses/Full"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/sites/{site}/robots/{robot}/pause:
+    parameters: [{$ref: "#/components/parameters/site"}, {$ref: "#/components/parameters/robot"}]
+    post:
+      operationId: pauseRobot
+      summary: Let a robot finish its pick, and take no other
+      x-role: admin
+      parameters: [{$ref: "#/components/parameters/reason"}]
+      responses:
+        "200": *robot_response
+        "409": {$ref: "#/components/responses/Conflict"}
+        "429": {$ref: "#/components/responses/Full"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/sites/{site}/robots/{robot}/resume:
+    parameters: [{$ref: "#/components/parameters/site"}, {$ref: "#/components/parameters/robot"}]
+    post:
+      operationId: resumeRobot
+      summary: End a robot's pause
+      x-role: admin
+      parameters: [{$ref: "#/components/parameters/reason"}]
+      responses:
+        "200": *robot_response
+        "409": {$ref: "#/components/responses/Conflict"}
+        "429": {$ref: "#/components/responses/Full"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/sites/{site}/robots/{robot}/takeover:
+    parameters: [{$ref: "#/components/parameters/site"}, {$ref: "#/components/parameters/robot"}]
+    post:
+      operationId: startTakeover
+      summary: Take a robot from its policy
+      x-role: admin
+      parameters: [{$ref: "#/components/parameters/reason"}]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [session]
+              properties:
+                session: &session
+                  type: string
+                  minLength: 16
+                  maxLength: 128
+                  description: A random secret of the operator's choice
+                force: {type: boolean, description: Also from another session}
+      responses: *access_responses
+
+  /v1/sites/{site}/robots/{robot}/takeover/end:
+    parameters: [{$ref: "#/components/parameters/site"}, {$ref: "#/components/parameters/robot"}]
+    post:
+      operationId: endTakeover
+      summary: Return a robot to its policy; without `session`, whoever holds it
+      x-role: admin
+      parameters: [{$ref: "#/components/parameters/reason"}]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                session: *session
+      responses: *access_responses
+
+  /v1/sites/{site}/robots/{robot}/takeover/step:
+    parameters: [{$ref: "#/components/parameters/site"}, {$ref: "#/components/parameters/robot"}]
+    post:
+      operationId: stepTakeover
+      summary: Answer an observation with a command, and wait for the next
+      x-role: admin
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [session]
+              properties:
+                session: *session
+                sequence: {type: [string, "null"], description: That of the last observation}
+                positions: {type: object, additionalProperties: {type: number}}
+                speed: {type: [number, "null"], exclusiveMinimum: 0, maximum: 1, default: 0.25}
+                outputs: {type: object, additionalProperties: {type: number}}
+      responses:
+        "200":
+          description: A newer observation or, after about a second, null
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [observation]
+                properties:
+                  observation: {$ref: "#/components/schemas/Observation"}
+        "409": {$ref: "#/components/responses/Conflict"}
         "429": {$ref: "#/components/responses/Full"}
         "503": {$ref: "#/components/responses/Unavailable"}
         4XX: {$ref: "#/components/responses/Refused"}
@@ -957,7 +1056,8 @@ components:
       maxItems: 16
       items: {type: string, pattern: "^[^ ,;]+$", examples: [zone=cold]}
     UnassignableReason:
-      enum: [robot_unknown, robot_disabled, labels_unmatched, robot_offline, robot_suspended]
+      enum: [robot_unknown, robot_disabled, labels_unmatched, robot_offline, robot_suspended,
+             robot_paused]
     FailureReason:
       enum: [null, grasp_failed, given_back, policy_refused, robot_restarted, robot_silent,
              control_lost]
@@ -1105,11 +1205,12 @@ components:
       type: object
       required: [attempt, robot, assigned_at, ended_at, outcome, failure_reason, doubt_reason,
                  resolution, reason, result, started_at, owners, omitted_owners, model_versions,
-                 steps, timings]
+                 steps, timings, taken_over]
       properties:
         <<: *attempt_properties
         started_at: {$ref: "#/components/schemas/OptionalTime"}
         owners: {type: array, items: {type: integer}, description: The first three and the last}
+        taken_over: {type: boolean, description: An operator held the arm during it}
         omitted_owners: {$ref: "#/components/schemas/Count"}
         model_versions: {type: array, items: {type: string}, description: The first and the last}
         steps:
@@ -1130,6 +1231,33 @@ components:
         state: {$ref: "#/components/schemas/TaskState"}
         submitted_at: {$ref: "#/components/schemas/Time"}
         attempts: {type: array, items: {$ref: "#/components/schemas/AttemptTrace"}}
+    Observation:
+      type: [object, "null"]
+      required: [sequence, refusal, task_id, pick_state, joints, tensors]
+      properties:
+        sequence: {type: string}
+        refusal: {type: [string, "null"], description: Of the newest command or of the tensors}
+        task_id: {type: [string, "null"]}
+        pick_state: {type: string}
+        joints:
+          type: array
+          items:
+            type: object
+            required: [name, position, velocity]
+            properties:
+              name: {type: string}
+              position: {type: [number, "null"]}
+              velocity: {type: [number, "null"]}
+        tensors:
+          type: array
+          items:
+            type: object
+            required: [name, type, shape, data]
+            properties:
+              name: {type: string}
+              type: {type: string, description: "`jpeg`, `bytes`, or the name of a NumPy type"}
+              shape: {type: array, items: {type: integer}}
+              data: {type: string, contentEncoding: base64}
     Capacity:
       description: Of the brains that report to the site, with the demand of other sites on them
       type: [object, "null"]
@@ -1330,7 +1458,7 @@ components:
         cursor: {type: string}
         type:
           enum: [picked, failed, cancelled, in_doubt, requeued, retried, attempt_failed, alarm,
-                 ledger_restored]
+                 ledger_restored, stuck, help_requested]
         time: {$ref: "#/components/schemas/Time"}
         task_id: {type: [string, "null"]}
         group: {type: [string, "null"]}
@@ -1386,7 +1514,7 @@ components:
 
     ModeCounts:
       type: object
-      required: [unknown, cloud, starting, no_reply, refused, offline, disabled]
+      required: [unknown, cloud, starting, no_reply, refused, offline, disabled, taken_over]
       properties:
         unknown: {$ref: "#/components/schemas/Count"}
         cloud: {$ref: "#/components/schemas/Count"}
@@ -1395,6 +1523,7 @@ components:
         refused: {$ref: "#/components/schemas/Count"}
         offline: {$ref: "#/components/schemas/Count"}
         disabled: {$ref: "#/components/schemas/Count"}
+        taken_over: {$ref: "#/components/schemas/Count"}
     Brain:
       type: object
       required: [id, state, robots, site_robots, active_robots, shed_robots, demand_hz, capacity_hz,
@@ -1468,6 +1597,7 @@ components:
     SiteStatus:
       type: object
       required: [site, generation, tasks, alarms, retrying_tasks, suspended_robots,
+                 paused_robots, robots_needing_help,
                  unassignable_tasks, unassignable,
                  unreported_robots, robots, demand_hz, rate_hz, idle_rate_hz, access_points, brains,
                  history, hold, max_permit_duration_s, quarantined_robots, last_backup_at, hours,
@@ -1534,6 +1664,8 @@ components:
         alarms: {$ref: "#/components/schemas/Count"}
         quarantined_robots: {$ref: "#/components/schemas/Count"}
         retrying_tasks: {$ref: "#/components/schemas/Count"}
+        paused_robots: {$ref: "#/components/schemas/Count"}
+        robots_needing_help: {$ref: "#/components/schemas/Count"}
         suspended_robots: {$ref: "#/components/schemas/Count"}
         unreported_robots: {$ref: "#/components/schemas/Count"}
         last_backup_at: {type: [string, "null"], format: date-time}
@@ -1602,19 +1734,19 @@ components:
         start_unknown: {type: boolean, description: The mode began at or before `time`.}
         time: {$ref: "#/components/schemas/Time"}
         event: {enum: [booted, owner_granted, standby_adopted, mode_changed]}
-        mode: {enum: [null, unknown, cloud, starting, no_reply, refused, offline, disabled]}
+        mode: {enum: [null, unknown, cloud, starting, no_reply, refused, offline, disabled, taken_over]}
         reason: {type: [string, "null"]}
         owner: {$ref: "#/components/schemas/Lease"}
     Robot:
       type: object
       required: [id, mode, reason, access_point, boot_count, key_generation, owner, standby, labels,
                  task_id, failed_grasps, suspended, sync_age_ms, turnaround_ms, simulated,
-                 offline_since, doubt_task_id, timings,
+                 offline_since, doubt_task_id, timings, paused, help_reason, takeover,
                  sdk_version, trial_task_in_ms, quarantined, quarantine_cause,
                  quarantine_ends_in_ms, secret_number, pool, enrolled_pool, model_version]
       properties:
         id: {$ref: "#/components/schemas/RobotNumber"}
-        mode: {enum: [unknown, cloud, starting, no_reply, refused, offline, disabled]}
+        mode: {enum: [unknown, cloud, starting, no_reply, refused, offline, disabled, taken_over]}
         reason: {type: [string, "null"], description: Why the robot is not under cloud control}
         access_point: {type: string}
         labels: {$ref: "#/components/schemas/Labels"}
@@ -1631,6 +1763,14 @@ components:
         task_id: {type: [string, "null"]}
         failed_grasps: {$ref: "#/components/schemas/Count"}
         suspended: {type: boolean}
+        paused: {type: boolean}
+        takeover:
+          type: [object, "null"]
+          required: [operator, started_at]
+          properties:
+            operator: {type: [string, "null"], description: The name of the token}
+            started_at: {$ref: "#/components/schemas/Time"}
+        help_reason: {enum: [null, stuck, policy_request], description: Of its running attempt}
         trial_task_in_ms: {$ref: "#/components/schemas/OptionalCount"}
         quarantined: {type: boolean}
         quarantine_cause: {type: [string, "null"]}

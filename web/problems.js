@@ -175,6 +175,18 @@ function findRobotProblems(status) {
       tone: "warning", text: "enrolled, and never online.", selection: { panel: "robots" },
       advice: "Check the credentials and the network. Disable an arm that is not in use.",
     }),
+    ...describeCount(status.robots_needing_help, "arm", {
+      tone: "bad", text: "in need of help.", selection: { mode: "needs_help", panel: "robots" },
+      advice: "An attempt has run far longer than usual, or its policy has asked. Look at the arm.",
+    }),
+    ...describeCount(status.robots.taken_over || 0, "arm", {
+      tone: "warning", text: "taken over.", selection: { mode: "taken_over", panel: "robots" },
+      advice: "It stays with its operator until a release, or: fleetbrain robot end-takeover",
+    }),
+    ...describeCount(status.paused_robots, "arm", {
+      tone: "warning", text: "paused.", selection: { mode: "paused", panel: "robots" },
+      advice: "To give an arm tasks again, run: fleetbrain robot resume",
+    }),
     ...describeCount(status.quarantined_robots, "arm", {
       tone: "bad", text: "quarantined.", selection: { mode: "quarantined", panel: "robots" },
       advice: "Repair the sensors or the policy, then run: fleetbrain robot release",
@@ -242,7 +254,7 @@ function findStandstillProblems(status) {
   const hasEligibleTask = tasks.queued > status.unassignable_tasks + status.retrying_tasks;
   return isStill && (hasEligibleTask || status.suspended_robots >= robots.cloud) ? [{
     key: "standstill", tone: "bad", text: `No arm at work${waitingText}.`,
-    advice: "Check that the arms are not suspended, and that their programs accept tasks.",
+    advice: "Check that the arms are not paused or suspended, and that they accept tasks.",
     selection: { panel: "robots" },
   }] : [];
 }

@@ -10,7 +10,9 @@ import {
 import { LOCAL_MODES } from "./site_model.js";
 
 const MODE_FILTERS =
-  [null, "local", "cloud", ...LOCAL_MODES, "disabled", "quarantined", "suspended"];
+  [null, "local", "cloud", ...LOCAL_MODES, "disabled", "quarantined", "suspended", "paused",
+    "needs_help", "taken_over"];
+const HELP_TEXTS = { stuck: "stuck", policy_request: "asks for help" };
 const EVENT_NAMES = {
   booted: "booted",
   owner_granted: "got a new owner from the ledger",
@@ -24,14 +26,17 @@ function createModeLabel(mode) {
 }
 
 /**
- * Returns a label with its quarantine and suspension, and with its mode unless they imply it.
+ * Returns a label with what keeps it from work, and with its mode unless they imply it.
  * @param {Robot} robot
  */
 function createStateLabel(robot) {
-  const states = [robot.quarantined && "quarantined", robot.suspended && "suspended"];
+  const states = [robot.quarantined && "quarantined", robot.suspended && "suspended",
+    robot.help_reason && HELP_TEXTS[robot.help_reason]];
   const isImplied = robot.mode === "cloud" || (robot.quarantined && robot.mode === "refused");
-  const text = [...states, !isImplied && formatName(robot.mode)].filter(Boolean).join(", ");
-  return states.some(Boolean) ? createLabel("bad", text) : createModeLabel(robot.mode);
+  const text = [...states, robot.paused && "paused", !isImplied && formatName(robot.mode)]
+    .filter(Boolean).join(", ");
+  return states.some(Boolean) || robot.paused
+    ? createLabel(states.some(Boolean) ? "bad" : "warning", text) : createModeLabel(robot.mode);
 }
 
 /**
@@ -61,6 +66,10 @@ function createRestrictionNotes(robot, readTime) {
     texts.push(`Suspended until it picks, after ${robot.failed_grasps} failed grasps in a row.` +
       (delayMs === null ? "" : " It may try a task " +
         `${delayMs > 0 ? `at ${formatDeadline(delayMs, readTime)}` : "now"}.`));
+  }
+  if (robot.takeover) {
+    texts.push(`Taken over by ${robot.takeover.operator || "an operator"} at ` +
+      `${formatClock(Date.parse(robot.takeover.started_at))}.`);
   }
   return texts.map((text) => createElement("p", {}, text));
 }

@@ -6,7 +6,7 @@ import { BACKGROUND, FOREGROUND, readResource } from "./resources.js";
 /** @type {Mode[]} */
 export const LOCAL_MODES = ["starting", "no_reply", "refused", "offline"];
 /** @type {Mode[]} */
-export const MODES = ["cloud", ...LOCAL_MODES, "disabled", "unknown"];
+export const MODES = ["cloud", ...LOCAL_MODES, "taken_over", "disabled", "unknown"];
 // With this many samples, a leader has heard from every online arm and brain.
 export const MIN_SAMPLE_COUNT = 4;
 // A site's fallback and its progress are judged over this many.

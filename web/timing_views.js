@@ -164,6 +164,7 @@ function createAttemptTrace(attempt) {
     createFieldList([
       ["Brains", [...owners.slice(0, -1), ...omittedOwners, ...owners.slice(-1)].join(", ")],
       ["Model", attempt.model_versions.join(", ")],
+      ["Taken over", attempt.taken_over ? "by an operator" : null],
       ["Started", attempt.started_at && createTime(attempt.started_at)],
       ["Permit requested after", formatDuration(steps?.permit_requested_ms)],
       ["Permit received after", formatDuration(steps?.permit_received_ms)],

@@ -1,6 +1,7 @@
 // The responses that the dashboard reads. docs/openapi.yaml defines them.
 
-type Mode = "unknown" | "cloud" | "starting" | "no_reply" | "refused" | "offline" | "disabled";
+type Mode = "unknown" | "cloud" | "starting" | "no_reply" | "refused" | "offline" | "disabled" |
+  "taken_over";
 type ModeCounts = Record<Mode, number>;
 type Content = Node | string;
 type Query = Record<string, string | number | null>;
@@ -94,6 +95,8 @@ interface SiteStatus {
   hold: { detail: string; robots: { id: number; reason: string }[] } | null;
   quarantined_robots: number;
   suspended_robots: number;
+  paused_robots: number;
+  robots_needing_help: number;
   robots: ModeCounts;
   pools?: {
     name: string; brains: number; demand_hz: number; capacity_hz: number; queued_tasks: number;
@@ -145,6 +148,7 @@ interface AttemptTrace extends Attempt {
   started_at: string | null;
   owners: number[];
   omitted_owners: number;
+  taken_over: boolean;
   model_versions: string[];
   steps: Record<"permit_requested_ms" | "permit_received_ms" | "grasped_ms" | "ended_ms",
     number | null> | null;
@@ -223,6 +227,9 @@ interface Robot {
   model_version?: string | null;
   failed_grasps: number;
   suspended: boolean;
+  paused: boolean;
+  takeover: { operator: string | null, started_at: string } | null;
+  help_reason: "stuck" | "policy_request" | null;
   trial_task_in_ms: number | null;
   quarantined: boolean;
   quarantine_cause: string | null;

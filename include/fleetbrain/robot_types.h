@@ -137,6 +137,8 @@ struct TickOutput {
   // The running chunk's outputs that have a value at this tick. Empty for kFallback, and if an
   // attempt has begun or ended since the chunk's request.
   std::span<const OutputValue> outputs{};
+  // An operator holds the arm. A running chunk is then the operator's, and `brain_id` is meaningless.
+  bool is_taken_over = false;
 
   [[nodiscard]] std::optional<double> find_output(std::string_view name) const noexcept {
     for (const OutputValue& output : outputs) {
@@ -153,8 +155,9 @@ enum class SessionState : std::uint8_t {
   kStarting,  // Waiting for the first reply from a brain.
   kCloud,     // Holds an unexpired chunk.
   kNoReply,
-  kRefused,  // See RobotStatus::refusal.
-  kFenced,   // A newer boot of this robot exists. Permanent.
+  kRefused,    // See RobotStatus::refusal.
+  kFenced,     // A newer boot of this robot exists. Permanent.
+  kTakenOver,  // An operator holds the arm.
 };
 
 struct RobotCounters {

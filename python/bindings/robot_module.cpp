@@ -82,7 +82,8 @@ void bind_enumerations(py::module_& module) {
       .value("CLOUD", SessionState::kCloud)
       .value("NO_REPLY", SessionState::kNoReply)
       .value("REFUSED", SessionState::kRefused)
-      .value("FENCED", SessionState::kFenced);
+      .value("FENCED", SessionState::kFenced)
+      .value("TAKEN_OVER", SessionState::kTakenOver);
 }
 
 GripSensor create_grip_sensor(GripSensorType type, double resolution, double latency_s) {

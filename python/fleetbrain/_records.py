@@ -186,6 +186,7 @@ class AttemptTrace(Attempt):
     # Both are None unless the robot has reported them.
     steps: Mapping[str, int | None] | None
     timings: Timings | None
+    taken_over: bool = False
 
 
 @dataclass(frozen=True)

@@ -21,12 +21,13 @@ from fleetbrain._records import (
     Quantiles, Resolution, ResolveResult, SubmitResult, Task, TaskState, TaskTrace, Timings,
     UnreportedRobot, parse_record)
 from fleetbrain._responses import is_unsupported_request, read_detail
+from fleetbrain._takeover import Observation, Takeover, Tensor
 
 __all__ = [
     "ApiError", "Attempt", "AttemptTrace", "Client", "DayCounts", "Event", "EventPage", "Group",
-    "Hold", "NewTask", "Pick", "PickPage", "Quantiles", "Resolution", "ResolveResult",
-    "SubmitResult", "Task", "TaskState", "TaskTrace", "Timings", "UnavailableError",
-    "UnreportedRobot"]
+    "Hold", "NewTask", "Observation", "Pick", "PickPage", "Quantiles", "Resolution",
+    "ResolveResult", "SubmitResult", "Takeover", "Task", "TaskState", "TaskTrace", "Tensor",
+    "Timings", "UnavailableError", "UnreportedRobot"]
 
 _BULK_SIZE = 1000
 # A brain may take 3 s for each slice of 256 KiB, in which it counts 256 more bytes for each task.
@@ -245,6 +246,15 @@ class Client:
         """
         body = {"generation": hold.generation, "accept_unreported": list(accept_unreported)}
         self._call("POST", "/ledger/resume", {"reason": reason}, body=body)
+
+    def take_over_robot(self, robot: int, *, force: bool = False,
+                        reason: str | None = None) -> Takeover:
+        """Takes the arm from its policy or, with `force`, from another operator."""
+        def post(action: str, reason: str | None, body: Mapping[str, Any]) -> Any:
+            return self._call("POST", f"/robots/{robot}/takeover{action}", {"reason": reason},
+                              body=body)
+
+        return Takeover(post, force, reason)
 
     def _post_in_pages(self, result_type: type[_Record], collection: str, values: Sequence[Any],
                        reason: str | None = None) -> list[_Record]:

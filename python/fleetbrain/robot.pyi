@@ -85,6 +85,7 @@ class SessionState(_Enumeration):
     NO_REPLY: ClassVar["SessionState"]
     REFUSED: ClassVar["SessionState"]
     FENCED: ClassVar["SessionState"]
+    TAKEN_OVER: ClassVar["SessionState"]
 
 
 class GripSensor:

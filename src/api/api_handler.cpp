@@ -202,6 +202,7 @@ ApiHandler::ApiHandler(std::shared_ptr<const ClusterConfig> config, TokenSet tok
   add_status_routes(*this);
   add_robot_routes(*this);
   add_model_routes(*this);
+  add_takeover_routes(*this);
   add_timing_routes(*this);
   add_dashboard_routes(*this);
   add_ledger_routes(*this);

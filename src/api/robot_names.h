@@ -9,7 +9,7 @@ namespace fleetbrain {
 
 // Indexed by proto::RobotMode.
 inline constexpr std::array<std::string_view, proto::RobotMode_ARRAYSIZE> kRobotModeNames = {
-    "unknown", "cloud", "starting", "no_reply", "refused", "offline", "disabled"};
+    "unknown", "cloud", "starting", "no_reply", "refused", "offline", "disabled", "taken_over"};
 
 // Indexed by proto::LinkDegradation.
 inline constexpr std::array<std::string_view, proto::LinkDegradation_ARRAYSIZE>

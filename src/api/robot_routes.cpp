@@ -36,6 +36,9 @@ constexpr std::array<std::string_view, proto::GoLocal::Reason_ARRAYSIZE> kRefusa
     "the policy has no valid chunk for its input",
     "it is quarantined, because its input makes the policy fail"};
 
+constexpr std::array<std::string_view, proto::HelpReason_ARRAYSIZE> kHelpReasonNames = {
+    "", "stuck", "policy_request"};
+
 // Indexed by PathFault.
 constexpr std::array<std::string_view, proto::PathFault_ARRAYSIZE> kPathFaultReasons = {
     "", "the path to its brain loses requests but no probes: check its MTU and policers",
@@ -62,6 +65,8 @@ std::string_view get_local_reason(const auto& state) {
       return get_enum_name(kRefusalReasons, state.go_local_reason());
     case ROBOT_MODE_OFFLINE:
       return "it does not report to the ledger: it is powered off or has lost its link";
+    case ROBOT_MODE_TAKEN_OVER:
+      return "an operator has taken it over";
     case ROBOT_MODE_DISABLED:
       return "an operator has disabled it";
     default:
@@ -121,6 +126,8 @@ void write_robot_fields(JsonWriter& writer, const proto::RobotStatus& robot) {
       .add_string_or_null("doubt_task_id", robot.doubt_task_id())
       .add_number("failed_grasps", robot.consecutive_failure_count())
       .add_boolean("suspended", robot.is_suspended())
+      .add_boolean("paused", robot.is_paused())
+      .add_string_or_null("help_reason", get_enum_name(kHelpReasonNames, robot.help_reason()))
       .add_number_or_null("trial_task_in_ms", robot.has_trial_delay_ms(), robot.trial_delay_ms())
       .add_boolean("quarantined", robot.has_quarantine())
       .add_string_or_null("quarantine_cause", robot.quarantine().cause())
@@ -130,6 +137,14 @@ void write_robot_fields(JsonWriter& writer, const proto::RobotStatus& robot) {
       .add_number_or_null("turnaround_ms", robot.turnaround_us() > 0, robot.turnaround_us() / 1e3);
   robot.offline_since_ms() != 0 ? writer.add_time("offline_since", robot.offline_since_ms())
                                 : writer.add_null("offline_since");
+  if (robot.has_takeover()) {
+    writer.begin_object("takeover")
+        .add_string_or_null("operator", robot.takeover().operator_name())
+        .add_time("started_at", robot.takeover().start_time_ms())
+        .end_object();
+  } else {
+    writer.add_null("takeover");
+  }
   write_timings(writer, "timings", robot.has_recent_timings(), robot.recent_timings());
 }
 
@@ -143,16 +158,6 @@ void write_event(JsonWriter& writer, const proto::RobotEvent& event) {
       .add_string_or_null("reason", has_mode ? get_local_reason(event) : "");
   write_lease(writer, "owner", event.owner());
   writer.end_object();
-}
-
-HttpResponse render_robot(const proto::LedgerResponse& response) {
-  JsonWriter writer;
-  write_robot_fields(writer.begin_object(), response.robot());
-  writer.begin_array("timeline");
-  for (const proto::RobotEvent& event : response.robot().events()) {
-    write_event(writer, event);
-  }
-  return make_json_response(200, writer.end_array().end_object().finish_text());
 }
 
 HttpResponse render_robot_page(const proto::LedgerResponse& response) {
@@ -169,7 +174,7 @@ HttpResponse render_robot_page(const proto::LedgerResponse& response) {
 
 Result<> parse_mode_filter(std::string_view text, proto::ListRobotsRequest& list) {
   std::vector<std::string_view> filters(kRobotModeNames.begin(), kRobotModeNames.end());
-  filters.insert(filters.end(), {"local", "quarantined", "suspended"});
+  filters.insert(filters.end(), {"local", "quarantined", "suspended", "paused", "needs_help"});
   const Result<std::size_t> index = parse_keyword("mode", text, filters);
   RETURN_IF_ERROR(index);
   if (*index < kRobotModeNames.size()) {
@@ -178,6 +183,10 @@ Result<> parse_mode_filter(std::string_view text, proto::ListRobotsRequest& list
     list.set_requires_quarantine(true);
   } else if (filters[*index] == "suspended") {
     list.set_requires_suspension(true);
+  } else if (filters[*index] == "paused") {
+    list.set_requires_pause(true);
+  } else if (filters[*index] == "needs_help") {
+    list.set_requires_help_reason(true);
   } else {
     list.mutable_modes()->Add(kLocalModes.begin(), kLocalModes.end());
   }
@@ -212,6 +221,17 @@ Result<> call_with_robot(ApiHandler& api, const RouteRequest& request, HttpCallb
   RETURN_IF_ERROR(robot_id);
   proto::LedgerRequest call = make_site_request(request);
   (call.*ModifyBody)()->set_robot_id(**robot_id);
+  api.call_ledger(request.now, std::move(call), std::move(callback), render_robot);
+  return {};
+}
+
+template <bool IsPaused>
+Result<> set_robot_pause(ApiHandler& api, const RouteRequest& request, HttpCallback callback) {
+  const auto robot_id = read_integer_parameter(request, "robot", 0, kMaxRobotId);
+  RETURN_IF_ERROR(robot_id);
+  proto::LedgerRequest call = make_site_request(request);
+  call.mutable_set_robot_pause()->set_robot_id(**robot_id);
+  call.mutable_set_robot_pause()->set_is_paused(IsPaused);
   api.call_ledger(request.now, std::move(call), std::move(callback), render_robot);
   return {};
 }
@@ -282,6 +302,16 @@ Result<> set_robot_access(ApiHandler& api, const RouteRequest& request, HttpCall
 
 }  // namespace
 
+HttpResponse render_robot(const proto::LedgerResponse& response) {
+  JsonWriter writer;
+  write_robot_fields(writer.begin_object(), response.robot());
+  writer.begin_array("timeline");
+  for (const proto::RobotEvent& event : response.robot().events()) {
+    write_event(writer, event);
+  }
+  return make_json_response(200, writer.end_array().end_object().finish_text());
+}
+
 void add_robot_routes(ApiHandler& api) {
   const std::string robots = "/v1/sites/{site}/robots";
   api.add_route({"GET",
@@ -300,6 +330,10 @@ void add_robot_routes(ApiHandler& api) {
        record_after_success(
            api, bind_api(api, call_with_robot<&proto::LedgerRequest::mutable_release_robot>)),
        "robot.release"});
+  api.add_route({"POST", robots + "/{robot}/pause", ApiRole::kAdmin,
+                 /*query_names=*/{}, bind_api(api, set_robot_pause<true>), "robot.pause"});
+  api.add_route({"POST", robots + "/{robot}/resume", ApiRole::kAdmin,
+                 /*query_names=*/{}, bind_api(api, set_robot_pause<false>), "robot.resume"});
   api.add_route({"POST", robots + "/{robot}/enroll", ApiRole::kAdmin,
                  /*query_names=*/{}, bind_api(api, set_robot_access<false>), "robot.enroll"});
   api.add_route({"POST", robots + "/{robot}/disable", ApiRole::kAdmin,

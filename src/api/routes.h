@@ -14,6 +14,7 @@ void add_pick_routes(ApiHandler& api);
 void add_status_routes(ApiHandler& api);
 void add_model_routes(ApiHandler& api);
 void add_robot_routes(ApiHandler& api);
+void add_takeover_routes(ApiHandler& api);
 void add_timing_routes(ApiHandler& api);
 void add_dashboard_routes(ApiHandler& api);
 void add_ledger_routes(ApiHandler& api);
@@ -22,6 +23,7 @@ void add_audit_routes(ApiHandler& api);
 void add_retention_routes(ApiHandler& api);
 
 HttpResponse render_task_page(const proto::LedgerResponse& response);
+HttpResponse render_robot(const proto::LedgerResponse& response);
 
 // Wraps the handler of an action that is no ledger command. After a successful response, the audit
 // entry goes to the route's site, or to every site if it has none. A `target` replaces the entry's.

@@ -232,6 +232,8 @@ HttpResponse render_status(const std::string& site_name, double nominal_rate_hz,
   writer.add_number("retrying_tasks", status.retrying_task_count())
       .add_number("quarantined_robots", status.quarantined_robot_count())
       .add_number("suspended_robots", status.suspended_robot_count())
+      .add_number("paused_robots", status.paused_robot_count())
+      .add_number("robots_needing_help", status.help_robot_count())
       .add_number("unreported_robots", status.unreported_robot_count());
   write_counts(writer, "robots", kRobotModeNames, status.robot_counts());
   write_hold(writer, status);

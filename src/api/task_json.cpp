@@ -41,12 +41,18 @@ constexpr std::array<std::string_view, proto::FailureReason_ARRAYSIZE> kFailureR
     "robot_silent",
     "control_lost"};
 constexpr std::array<std::string_view, proto::UnassignableReason_ARRAYSIZE> kUnassignableNames = {
-    "", "robot_unknown", "robot_disabled", "labels_unmatched", "robot_offline", "robot_suspended"};
+    "",
+    "robot_unknown",
+    "robot_disabled",
+    "labels_unmatched",
+    "robot_offline",
+    "robot_suspended",
+    "robot_paused"};
 constexpr std::array<std::string_view, proto::AttemptRecord::Outcome_ARRAYSIZE> kOutcomeNames = {
     "", "picked", "not_picked", "unknown"};
 constexpr std::array<std::string_view, proto::TaskEvent::Type_ARRAYSIZE> kTaskEventNames = {
-    "picked",  "failed",         "cancelled", "in_doubt",       "requeued",
-    "retried", "attempt_failed", "alarm",     "ledger_restored"};
+    "picked",         "failed", "cancelled",       "in_doubt", "requeued",      "retried",
+    "attempt_failed", "alarm",  "ledger_restored", "stuck",    "help_requested"};
 
 // A version 1 ledger has not counted its requeues, but most have left an entry.
 std::uint32_t count_requeues(const proto::Task& task) {

@@ -64,6 +64,7 @@ void write_attempt_trace(JsonWriter& writer, const proto::Task& task,
     writer.add_number({}, brain_id);
   }
   writer.end_array()
+      .add_boolean("taken_over", trace.was_taken_over())
       .add_number("omitted_owners", trace.omitted_owner_count())
       .begin_array("model_versions");
   for (const std::string& model_version :

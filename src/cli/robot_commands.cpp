@@ -257,6 +257,32 @@ Result<> run_release(const GlobalOptions& options, const RobotArguments& argumen
   return {};
 }
 
+Result<> run_pause(const GlobalOptions& options, const RobotArguments& arguments) {
+  const auto robot = post_json(options, arguments.get_robot_path(arguments.robot) + "/pause");
+  RETURN_IF_ERROR(robot);
+  const Json& task_id = robot->at("task_id");
+  print_outcome(options, *robot,
+                fmt::format("Robot {} takes no further task. {}", arguments.robot,
+                            task_id.is_null() ? "It has none now."
+                                              : "It still works on " + format_cell(task_id) + "."));
+  return {};
+}
+
+Result<> run_resume(const GlobalOptions& options, const RobotArguments& arguments) {
+  const auto robot = post_json(options, arguments.get_robot_path(arguments.robot) + "/resume");
+  RETURN_IF_ERROR(robot);
+  print_outcome(options, *robot, fmt::format("Robot {} is not paused.", arguments.robot));
+  return {};
+}
+
+Result<> run_end_takeover(const GlobalOptions& options, const RobotArguments& arguments) {
+  const auto robot =
+      post_json(options, arguments.get_robot_path(arguments.robot) + "/takeover/end");
+  RETURN_IF_ERROR(robot);
+  print_outcome(options, *robot, fmt::format("Robot {} returns to its policy.", arguments.robot));
+  return {};
+}
+
 Result<> record_revocation(const GlobalOptions& options, const RobotArguments& arguments,
                            std::uint32_t key_generation) {
   const auto config = load_config(options);
@@ -321,7 +347,12 @@ void add_robot_commands(CLI::App& app, const GlobalOptions& options) {
   CLI::App& release = group.add_command(
       "release", "After a repair: end a robot's quarantine, or let a suspended robot try a task",
       run_release);
-  for (CLI::App* command : {&show, &disable, &release}) {
+  CLI::App& pause =
+      group.add_command("pause", "Let a robot finish its pick, and take no other", run_pause);
+  CLI::App& resume = group.add_command("resume", "End a robot's pause", run_resume);
+  CLI::App& end_takeover = group.add_command(
+      "end-takeover", "Return a robot from an operator to its policy", run_end_takeover);
+  for (CLI::App* command : {&show, &disable, &pause, &resume, &end_takeover, &release}) {
     command->add_option("robot", arguments.robot, "The robot's number")->required();
   }
 }

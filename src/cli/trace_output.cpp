@@ -17,6 +17,9 @@ void print_attempt_trace(const Json& attempt) {
       fields[key] = attempt.at(key);
     }
   }
+  if (attempt.at("taken_over") == true) {
+    fields["taken_over"] = true;
+  }
   if (attempt.at("omitted_owners") == 0) {
     fields.erase("omitted_owners");
   }

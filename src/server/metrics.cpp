@@ -174,6 +174,11 @@ void add_site_metrics(const proto::SiteStatus& site, const std::string& name, Me
                   {{"site", name}});
   list.add_metric("fleetbrain_site_unassignable_tasks", "Queued tasks that no robot can take.",
                   site.unassignable_task_count(), {{"site", name}});
+  list.add_metric("fleetbrain_site_paused_robots", "Robots that an operator has paused.",
+                  site.paused_robot_count(), {{"site", name}});
+  list.add_metric("fleetbrain_site_robots_needing_help",
+                  "Robots whose attempt is stuck, or whose policy has asked for help.",
+                  site.help_robot_count(), {{"site", name}});
   list.add_metric("fleetbrain_site_suspended_robots", "Robots suspended for failed grasps.",
                   site.suspended_robot_count(), {{"site", name}});
   list.add_metric("fleetbrain_site_unreported_robots",

@@ -22,7 +22,7 @@ TEST_F(StatusRoutesTest, CountsRobotsByModeAndAccessPoint) {
   }
   const json status = get_json(kSitePath + "/status?history=1");
   EXPECT_EQ(status["robots"], json::parse(R"({"unknown": 0, "cloud": 1, "starting": 0,
-      "no_reply": 0, "refused": 1, "offline": 1, "disabled": 0})"));
+      "no_reply": 0, "refused": 1, "offline": 1, "disabled": 0, "taken_over": 0})"));
   EXPECT_EQ(status["access_points"][1]["name"], "dock");
   EXPECT_EQ(status["access_points"][1]["robots"]["refused"], 1);
   EXPECT_EQ(status["history"], json::parse(R"([{"time": "2027-01-08T00:00:04.000Z",

@@ -89,6 +89,12 @@ def make_clock_environment(offset: str) -> dict[str, str]:
             "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
 
 
+def read_example(page: str, language: str) -> str:
+    """Returns the first code block in `language` of a page of the manual."""
+    text = (SOURCE_DIRECTORY / "docs" / page).read_text()
+    return str(re.findall(f"```{language}\n(.*?)```", text, re.DOTALL)[0])
+
+
 def read_peak_memory_mib(process_id: int) -> int:
     status = Path(f"/proc/{process_id}/status").read_text()
     return int(re.findall(r"VmHWM:\s*(\d+)", status)[0]) >> 10

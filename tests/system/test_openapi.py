@@ -170,6 +170,11 @@ def test_every_operation_matches_its_schemas(create_cluster: Callable[..., Local
         assert client.call("getTaskTrace", id=task_id)["attempts"][-1]["timings"]
         wait_until(lambda: client.call("getSiteTimings")["slowest_robots"])
         assert client.call("listRobots", limit=5)["next"] == 4
+        session = {"session": "0123456789abcdef"}
+        assert client.call("startTakeover", session, robot=0)["takeover"]
+        wait_until(lambda: client.call("stepTakeover", session, robot=0)["observation"])
+        client.call("endTakeover", session, robot=0)
+        client.call("stepTakeover", session, 409, robot=0)
         wait_until(lambda: len(client.call("listTasks", state="started")["tasks"]) >= 3)
 
     task = wait_until(lambda: client.call("listTasks", state="in_doubt")["tasks"])[0]
@@ -181,7 +186,7 @@ def test_every_operation_matches_its_schemas(create_cluster: Callable[..., Local
         for task_id in (task["id"], "missing")]})
     assert client.call("readEvents")["events"]
     for name in ("listSites", "readCounts", "enrollRobot", "disableRobot", "releaseRobot",
-                 "listExpiredTasks", "getAccess"):
+                 "listExpiredTasks", "getAccess", "pauseRobot", "resumeRobot"):
         client.call(name)
     client.call("purgeTasks", {"ids": ["a"]}, reason="test")
     assert client.call("readAuditLog")["entries"]

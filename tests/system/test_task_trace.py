@@ -11,17 +11,13 @@ from typing import Any
 import pytest
 
 from fleet_run import FleetRun
-from local_cluster import BINARY_DIRECTORY, SOURCE_DIRECTORY, LocalCluster, wait_until
+from local_cluster import (
+    BINARY_DIRECTORY, SOURCE_DIRECTORY, LocalCluster, read_example, wait_until)
 
 sys.path.insert(0, str(SOURCE_DIRECTORY / "python"))
 from fleetbrain.client import ApiError, Client  # noqa: E402
 
 TASK_ID = "fleetsim-order-17"
-
-
-def read_example(page: str, language: str) -> str:
-    text = (SOURCE_DIRECTORY / "docs" / page).read_text()
-    return str(re.findall(f"```{language}\n(.*?)```", text, re.DOTALL)[0])
 
 
 def test_time_budget_example(tmp_path: Path) -> None:

@@ -1,7 +1,5 @@
 #include "ledger/leader/fleet_monitor.h"
 
-#include <fmt/core.h>
-
 #include <algorithm>
 
 #include "ledger/state/assignment_hold.h"
@@ -36,6 +34,8 @@ proto::RobotMode get_reported_mode(const proto::SyncRequest& sync) {
       return ROBOT_MODE_NO_REPLY;
     case proto::SyncRequest::CONTROL_STATE_REFUSED:
       return ROBOT_MODE_REFUSED;
+    case proto::SyncRequest::CONTROL_STATE_TAKEN_OVER:
+      return ROBOT_MODE_TAKEN_OVER;
     default:
       return ROBOT_MODE_UNKNOWN;
   }
@@ -119,7 +119,8 @@ void FleetMonitor::record_sync(BrainTime now, RobotId robot_id, const proto::Syn
   // Fallback ticks between power-on and the first chunk are expected, and are not counted.
   // Neither are the ticks of an offline period, which do not belong to this sample's interval.
   if (std::exchange(view.boot_count, boot_count) == boot_count && view.has_run_chunk &&
-      view.sync_time && now - *view.sync_time < kOfflineTimeout) {
+      view.sync_time && now - *view.sync_time < kOfflineTimeout &&
+      view.mode != ROBOT_MODE_TAKEN_OVER) {
     next_sample_.set_tick_count(next_sample_.tick_count() +
                                 get_increase(view.tick_count, sync.tick_count()));
     next_sample_.set_fallback_tick_count(
@@ -150,6 +151,7 @@ void FleetMonitor::sample_fleet(BrainTime now) {
   site_counts_ = {};
   pool_counts_.clear();
   suspended_robot_count_ = 0;
+  paused_robot_count_ = help_robot_count_ = 0;
   access_points_.clear();
   std::vector<std::uint32_t> turnarounds;
   auto entry = access_points_.end();
@@ -171,6 +173,8 @@ void FleetMonitor::sample_fleet(BrainTime now) {
     ++site_counts_[mode];
     ++pool_counts_[robot.pool()][mode];
     suspended_robot_count_ += is_suspended(robot) ? 1 : 0;
+    paused_robot_count_ += robot.is_paused() && !robot.is_disabled() ? 1 : 0;
+    help_robot_count_ += get_help_reason(robot_id) != proto::HELP_REASON_NONE ? 1 : 0;
     if (mode == ROBOT_MODE_CLOUD) {
       turnarounds.push_back(view.turnaround_us);
     }
@@ -212,6 +216,8 @@ proto::SiteStatus FleetMonitor::get_site_status(BrainTime now, std::size_t sampl
   status.set_retrying_task_count(context_.state.get_tasks().get_retry_queue().size());
   status.set_quarantined_robot_count(quarantined_robot_count_);
   status.set_suspended_robot_count(suspended_robot_count_);
+  status.set_paused_robot_count(paused_robot_count_);
+  status.set_help_robot_count(help_robot_count_);
   context_.availability.annotate_status(now, status);
   timings_.describe_pick_cycles(status);
   describe_hold(context_.state.get_history(), context_.state.get_robots(), status);
@@ -258,9 +264,7 @@ proto::LedgerResponse FleetMonitor::get_robot_status(BrainTime now, RobotId robo
   const auto& robots = context_.state.get_robots().get_robots();
   const auto entry = robots.find(robot_id);
   if (entry == robots.end()) {
-    return make_error_response(
-        proto::LedgerResponse::STATUS_NOT_FOUND,
-        fmt::format("robot={} is not enrolled and has never booted", robot_id.value));
+    return make_robot_not_found_response(robot_id);
   }
   proto::LedgerResponse response;
   proto::RobotStatus& status = *response.mutable_robot() =
@@ -284,6 +288,8 @@ proto::RobotPage FleetMonitor::list_robots(BrainTime now,
     if ((request.modes().empty() || std::ranges::count(request.modes(), mode) > 0) &&
         (!request.has_access_point() || request.access_point() == view.access_point) &&
         (!request.requires_quarantine() || quarantines_.is_quarantined(now, robot_id)) &&
+        (!request.requires_pause() || robot.is_paused()) &&
+        (!request.requires_help_reason() || get_help_reason(robot_id) != proto::HELP_REASON_NONE) &&
         (!request.requires_suspension() || is_suspended(robot))) {
       *page.add_robots() = describe_robot(now, robot_id, robot);
     }
@@ -380,6 +386,11 @@ const FleetMonitor::RobotView& FleetMonitor::get_view(RobotId robot_id) const {
   return entry != views_.end() ? entry->second : empty_view;
 }
 
+proto::HelpReason FleetMonitor::get_help_reason(RobotId robot_id) const {
+  const proto::Task* task = context_.state.get_tasks().find_robot_task(robot_id);
+  return task != nullptr ? task->help_reason() : proto::HELP_REASON_NONE;
+}
+
 proto::RobotMode FleetMonitor::get_mode(BrainTime now, const proto::RobotRecord& robot,
                                         const RobotView& view) const {
   if (robot.is_disabled()) {
@@ -409,6 +420,11 @@ proto::RobotStatus FleetMonitor::describe_robot(BrainTime now, RobotId robot_id,
   status.set_turnaround_us(view.turnaround_us);
   status.set_consecutive_failure_count(robot.consecutive_failure_count());
   status.set_is_suspended(is_suspended(robot));
+  status.set_is_paused(robot.is_paused());
+  if (robot.has_takeover()) {
+    (*status.mutable_takeover() = robot.takeover()).clear_session();
+  }
+  status.set_help_reason(get_help_reason(robot_id));
   if (const auto trial_time = dispatcher_.find_trial_time(robot_id);
       trial_time && is_suspended(robot)) {
     status.set_trial_delay_ms(static_cast<std::uint32_t>((std::max(*trial_time, now) - now) / 1ms));

@@ -77,6 +77,7 @@ class FleetMonitor {
   // Submits a RobotPresence if the robot has gone offline or returned. Returns true if it did.
   bool record_presence(RobotId robot_id, RobotView& view);
   [[nodiscard]] const RobotView& get_view(RobotId robot_id) const;
+  [[nodiscard]] proto::HelpReason get_help_reason(RobotId robot_id) const;
   [[nodiscard]] proto::RobotMode get_mode(BrainTime now, const proto::RobotRecord& robot,
                                           const RobotView& view) const;
   [[nodiscard]] proto::RobotStatus describe_robot(BrainTime now, RobotId robot_id,
@@ -93,6 +94,8 @@ class FleetMonitor {
   std::map<std::string, ModeCounts> pool_counts_;
   std::uint32_t quarantined_robot_count_ = 0;
   std::uint32_t suspended_robot_count_ = 0;
+  std::uint32_t paused_robot_count_ = 0;
+  std::uint32_t help_robot_count_ = 0;
   std::map<std::string, AccessPointView> access_points_;
   proto::FleetSample next_sample_;
   std::deque<proto::FleetSample> samples_;

@@ -14,7 +14,8 @@ void RobotAvailability::update_robot(RobotId robot_id, proto::RobotMode mode) {
   const proto::RobotRecord& robot = state_.get_robots().get_robot(robot_id);
   const std::size_t index = find_or_add_robot(robot_id);
   online_robots_[index] = mode != proto::ROBOT_MODE_OFFLINE;
-  working_robots_[index] = online_robots_[index] && !is_suspended(robot);
+  working_robots_[index] = online_robots_[index] && !is_suspended(robot) && !robot.is_paused();
+  unpaused_robots_[index] = online_robots_[index] && !robot.is_paused();
   if (const auto labels = robot.is_disabled() ? std::string_view() : robot.labels();
       labels != robots_[index].labels) {
     set_labels(index, labels);
@@ -36,6 +37,9 @@ proto::UnassignableReason RobotAvailability::find_unassignable_reason(
     if (!includes_labels(robot.labels(), requirement.labels)) {
       return UNASSIGNABLE_REASON_LABELS_UNMATCHED;
     }
+    if (robot.is_paused()) {
+      return UNASSIGNABLE_REASON_ROBOT_PAUSED;
+    }
     const auto index = indices_.find(robot_id->value);
     is_online =
         robot.boot_count() != 0 && (index == indices_.end() || online_robots_[index->second]);
@@ -45,6 +49,9 @@ proto::UnassignableReason RobotAvailability::find_unassignable_reason(
       return UNASSIGNABLE_REASON_LABELS_UNMATCHED;
     }
     is_online = robots.intersects(online_robots_);
+    if (is_online && !robots.intersects(unpaused_robots_)) {
+      return UNASSIGNABLE_REASON_ROBOT_PAUSED;
+    }
     if (is_online && !robots.intersects(working_robots_)) {
       return UNASSIGNABLE_REASON_ROBOT_SUSPENDED;
     }
@@ -105,6 +112,7 @@ std::size_t RobotAvailability::find_or_add_robot(RobotId robot_id) {
   if (robots_.size() > online_robots_.size()) {
     online_robots_.resize(2 * robots_.size());
     working_robots_.resize(online_robots_.size());
+    unpaused_robots_.resize(online_robots_.size());
     for (auto& label_entry : label_robots_) {
       label_entry.second.resize(online_robots_.size());
     }

@@ -59,7 +59,8 @@ class RobotAvailability {
   // Every set has the size of online_robots_.
   std::map<std::string, RobotSet, std::less<>> label_robots_;
   RobotSet online_robots_;
-  RobotSet working_robots_;  // Online and not suspended.
+  RobotSet unpaused_robots_;  // Of those.
+  RobotSet working_robots_;   // Of those, not suspended.
   // It takes time for each queue, so the reads that are confirmed together share it.
   mutable std::optional<Summary> summary_;
 };

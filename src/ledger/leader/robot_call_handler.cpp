@@ -79,7 +79,7 @@ bool has_change(const proto::RobotOperation& operation) {
   return !operation.outcomes().empty() || operation.has_lease_change() ||
          operation.has_started_attempt() || operation.has_release() || operation.claims_task() ||
          operation.has_report() || !operation.model_version().empty() ||
-         !operation.labels().empty() || !operation.traced_attempts().empty();
+         !operation.labels().empty() || !operation.traced_attempts().empty() || operation.has_help_request();
 }
 
 // For a robot that has booted before the cluster had named pools.
@@ -198,7 +198,7 @@ void RobotCallHandler::handle_sync(BrainTime now, const proto::RobotCall& call,
   if (accepts_outcomes(call)) {
     plan_outcomes(sync, is_current_boot, plan);
     plan_traces(context_, sync, plan);
-    monitor_.get_timings().record_plan(plan);
+    record_pick(now, plan);
   }
   Advice advice;
   if (std::uint64_t& sync_id = sessions_[robot_id].sync_id;
@@ -210,7 +210,9 @@ void RobotCallHandler::handle_sync(BrainTime now, const proto::RobotCall& call,
     task = task != nullptr && !has_outcome(sync, get_attempt_key(*task)) ? task : nullptr;
     rollouts_.set_version_goal(now, robot_id,
                                context_.state.get_robots().get_robot(robot_id).pool(), task);
-    advice.moves_to_standby = plan_sync_leases(now, context_, call, plan);
+    relay_.record_sync(now, robot_id, sync);
+    advice.moves_to_standby = !context_.state.get_robots().get_robot(robot_id).has_takeover() &&
+                              plan_sync_leases(now, context_, call, plan);
     plan_attempt(now, sync, advice.moves_to_standby, plan);
     rollouts_.plan_model_version(now, task, plan);
     plan_pool_label(context_, plan);
@@ -264,6 +266,18 @@ void RobotCallHandler::plan_outcomes(const proto::SyncRequest& sync, bool is_cur
   }
 }
 
+void RobotCallHandler::record_pick(BrainTime now, const proto::RobotOperation& plan) {
+  for (const proto::Outcome& outcome : plan.outcomes()) {
+    if (const proto::Task* task =
+            context_.state.get_tasks().find_robot_task(RobotId{plan.robot_id()});
+        outcome.kind() == proto::Outcome::KIND_PICKED && task != nullptr &&
+        is_same_attempt(*task, outcome.key())) {
+      monitor_.get_timings().record_pick(*task, outcome.trace());
+      watchdog_.record_pick(now, *task);
+    }
+  }
+}
+
 void RobotCallHandler::plan_attempt(BrainTime now, const proto::SyncRequest& sync, bool is_moving,
                                     proto::RobotOperation& operation) {
   const RobotId robot_id{operation.robot_id()};
@@ -294,7 +308,9 @@ void RobotCallHandler::plan_progress(BrainTime now, const proto::SyncRequest& sy
                                      const proto::Task& task, proto::RobotOperation& operation) {
   const RobotId robot_id{operation.robot_id()};
   const bool is_started = task.state() == proto::TASK_STATE_STARTED;
-  if (is_started || is_cloud(sync) || sync.requests_permit()) {
+  watchdog_.plan_help_request(now, sync, task, operation);
+  if (is_started || is_cloud(sync) || sync.requests_permit() ||
+      sync.control_state() == proto::SyncRequest::CONTROL_STATE_TAKEN_OVER) {
     timers_.refresh_attempt(now, robot_id);
     dispatcher_.refresh_candidate(now, robot_id);
     if (sync.requests_permit()) {
@@ -385,6 +401,7 @@ LedgerResponse RobotCallHandler::make_boot_response(const proto::RobotCall& call
   add_ledger_id(context_.state, robot, reply);
   if (reply.accepted()) {
     add_grants(context_, robot_id, reply);
+    reply.set_takeover_epoch(robot.takeover().epoch());
   }
   return response;
 }
@@ -408,6 +425,7 @@ LedgerResponse RobotCallHandler::make_sync_response(const proto::RobotCall& call
     return response;
   }
   add_grants(context_, robot_id, sync, reply);
+  relay_.fill_sync_reply(robot_id, reply);
   reply.set_move_to_standby(advice.moves_to_standby);
   reply.set_has_waiting_task(advice.has_waiting_task);
   const proto::Task* task = context_.state.get_tasks().find_robot_task(robot_id);

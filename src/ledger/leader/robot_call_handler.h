@@ -5,8 +5,10 @@
 #include <vector>
 
 #include "ledger/leader/attempt_timers.h"
+#include "ledger/leader/attempt_watchdog.h"
 #include "ledger/leader/fleet_monitor.h"
 #include "ledger/leader/leader_context.h"
+#include "ledger/leader/operator_relay.h"
 #include "ledger/leader/rollout_controller.h"
 #include "ledger/leader/task_dispatcher.h"
 
@@ -23,6 +25,7 @@ class RobotCallHandler {
                    TaskDispatcher& dispatcher, RolloutController& rollouts);
 
   void handle_call(BrainTime now, const proto::RobotCall& call, LedgerCallback callback);
+  OperatorRelay& get_relay() { return relay_; }
 
  private:
   struct WaitingCall {
@@ -43,6 +46,8 @@ class RobotCallHandler {
 
   void handle_boot(BrainTime now, const proto::RobotCall& call, LedgerCallback callback);
   void handle_sync(BrainTime now, const proto::RobotCall& call, LedgerCallback callback);
+  // Measures the pick, if `plan` ends the robot's current attempt with one.
+  void record_pick(BrainTime now, const proto::RobotOperation& plan);
   void plan_attempt(BrainTime now, const proto::SyncRequest& sync, bool is_moving,
                     proto::RobotOperation& operation);
   [[nodiscard]] bool accepts_outcomes(const proto::RobotCall& call) const;
@@ -68,6 +73,8 @@ class RobotCallHandler {
   FleetMonitor& monitor_;
   TaskDispatcher& dispatcher_;
   RolloutController& rollouts_;
+  AttemptWatchdog watchdog_{context_};
+  OperatorRelay relay_{context_};
   std::unordered_map<RobotId, Session> sessions_;
 };
 

@@ -72,6 +72,7 @@ void SiteLeader::handle_timeout(BrainTime now) {
     context_.commands.raise_ledger_version(now, context_.config->tasks);
     timers_.expire_attempts(now);
     monitor_.sample_fleet(now);
+    robots_.get_relay().expire_steps(now);
   }
   dispatcher_.prompt_idle_robots(now);
   feed_reader_.release_requests(now);
@@ -96,6 +97,7 @@ void SiteLeader::update_config(BrainTime now, std::shared_ptr<const ClusterConfi
 void SiteLeader::fail_requests(BrainTime now) {
   context_.commands.fail_requests(now);
   feed_reader_.fail_requests(now);
+  robots_.get_relay().fail_steps(now);
 }
 
 void SiteLeader::handle_load_report(BrainTime now, const proto::LoadReport& report,
@@ -158,6 +160,11 @@ void SiteLeader::handle_client_request(BrainTime now, const LedgerRequest& reque
     case LedgerRequest::kChangeModel:
       return rollouts_.change_model(now, request.change_model(), make_operation(request),
                                     std::move(callback));
+    case LedgerRequest::kStepTakeover:
+      return robots_.get_relay().handle_step(now, request.step_takeover(), std::move(callback));
+    case LedgerRequest::kChangeTakeover:
+    case LedgerRequest::kSetRobotPause:
+      return hold_robot(now, request, std::move(callback));
     case LedgerRequest::kRecordAction:
       return record_action(request, std::move(callback));
     case LedgerRequest::kListExpiredTasks:
@@ -298,16 +305,39 @@ void SiteLeader::set_robot_access(BrainTime now, const LedgerRequest& call,
     }
     operation.mutable_set_robot_access()->clear_pool();
   }
-  context_.commands.submit_operation(
-      operation, [this, robot_id = RobotId{request.robot_id()}, callback = std::move(callback)](
-                     BrainTime time, const LedgerResponse& result) {
-        if (!is_ok(result)) {
-          return callback(time, result);
-        }
-        mirror_leases(time, context_, robot_id);
-        monitor_.refresh_robot(time, robot_id);
-        callback(time, monitor_.get_robot_status(time, robot_id));
-      });
+  change_robot(RobotId{request.robot_id()}, operation, std::move(callback));
+}
+
+void SiteLeader::hold_robot(BrainTime now, const LedgerRequest& call, LedgerCallback callback) {
+  if (context_.commands.get_ledger_version() < kLedgerVersion5) {
+    return callback(
+        now,
+        make_error_response(
+            LedgerResponse::STATUS_CONFLICT,
+            "a pause or a takeover needs ledger_version=5; upgrade every replica of the site"));
+  }
+  proto::Operation operation = make_operation(call);
+  if (call.has_change_takeover()) {
+    *operation.mutable_change_takeover() = call.change_takeover();
+  } else {
+    *operation.mutable_set_robot_pause() = call.set_robot_pause();
+  }
+  change_robot(RobotId{call.has_change_takeover() ? call.change_takeover().robot_id()
+                                                  : call.set_robot_pause().robot_id()},
+               operation, std::move(callback));
+}
+
+void SiteLeader::change_robot(RobotId robot_id, const proto::Operation& operation,
+                              LedgerCallback callback) {
+  context_.commands.submit_operation(operation, [this, robot_id, callback = std::move(callback)](
+                                                    BrainTime time, const LedgerResponse& result) {
+    if (!is_ok(result)) {
+      return callback(time, result);
+    }
+    mirror_leases(time, context_, robot_id);
+    monitor_.refresh_robot(time, robot_id);
+    callback(time, monitor_.get_robot_status(time, robot_id));
+  });
 }
 
 void SiteLeader::release_robot(BrainTime now, RobotId robot_id, const LedgerCallback& callback) {

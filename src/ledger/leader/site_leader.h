@@ -34,6 +34,10 @@ class SiteLeader {
   void resume_site(BrainTime now, const proto::LedgerRequest& call, LedgerCallback callback);
   void resolve_task(BrainTime now, const proto::LedgerRequest& call, LedgerCallback callback);
   void set_robot_access(BrainTime now, const proto::LedgerRequest& call, LedgerCallback callback);
+  // For a pause or a takeover.
+  void hold_robot(BrainTime now, const proto::LedgerRequest& call, LedgerCallback callback);
+  // Commits `operation`, and answers with the robot's status.
+  void change_robot(RobotId robot_id, const proto::Operation& operation, LedgerCallback callback);
   void release_robot(BrainTime now, RobotId robot_id, const LedgerCallback& callback);
   void record_action(const proto::LedgerRequest& call, LedgerCallback callback);
   void handle_retention_request(BrainTime now, const proto::LedgerRequest& call,

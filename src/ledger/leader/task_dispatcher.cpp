@@ -71,7 +71,7 @@ void TaskDispatcher::refresh_candidate(BrainTime now, RobotId robot_id) {
 void TaskDispatcher::plan_claim(BrainTime now, double link_pressure,
                                 proto::RobotOperation& operation) {
   const RobotId robot_id{operation.robot_id()};
-  if (quarantines_.is_robot_delayed(now, robot_id)) {
+  if (quarantines_.is_robot_delayed(now, robot_id) || is_out_of_service(robot_id)) {
     remove_candidate(robot_id);
     return;
   }
@@ -126,7 +126,8 @@ bool TaskDispatcher::plan_wake_up(BrainTime now, RobotId robot_id) {
   const bool excludes_shared_queue = is_suspended(context_.state.get_robots().get_robot(robot_id));
   const TaskCandidate candidate = describe_retry_candidate(robot_id, excludes_shared_queue);
   BrainView* owner = context_.placement.find_owner(now, robot_id);
-  return owner != nullptr && leveler_.select_shed_candidate(now, *owner, candidate);
+  return owner != nullptr && !is_out_of_service(robot_id) &&
+         leveler_.select_shed_candidate(now, *owner, candidate);
 }
 
 TaskCandidate TaskDispatcher::describe_retry_candidate(RobotId robot_id,

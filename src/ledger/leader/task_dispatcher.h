@@ -100,6 +100,9 @@ class TaskDispatcher {
   bool is_trial_due(BrainTime now, const proto::RobotOperation& operation);
   BrainTime choose_due_time(BrainTime now, const proto::Task& task);
   void release_due_retries(BrainTime now);
+  [[nodiscard]] bool is_out_of_service(RobotId robot_id) const {
+    return !may_get_task(context_.state.get_robots().get_robot(robot_id));
+  }
   [[nodiscard]] const std::string& get_labels(RobotId robot_id) const;
   RetryQueue& get_due_retries(const TaskRequirement& requirement);
   // Considers the retries that are pinned to the robot, or else the shared ones.

@@ -112,26 +112,18 @@ void TimingMonitor::record_sync(BrainTime now, RobotId robot_id, const proto::Sy
   }
 }
 
-void TimingMonitor::record_plan(const proto::RobotOperation& plan) {
-  const RobotId robot_id{plan.robot_id()};
-  for (const proto::Outcome& outcome : plan.outcomes()) {
-    const proto::Task* task = context_.state.get_tasks().find_robot_task(robot_id);
-    if (outcome.kind() != proto::Outcome::KIND_PICKED || task == nullptr ||
-        !is_same_attempt(*task, outcome.key())) {
-      continue;
-    }
-    const auto owner = brain_kinds_.find(
-        BrainId{context_.state.get_robots().get_robot(robot_id).owner().brain_id()});
-    OwnerKind kind = owner != brain_kinds_.end() ? owner->second : OwnerKind{};
-    if (outcome.trace().model_versions_size() > 1) {
-      kind.back() = kMixedVersions;
-    }
-    const std::int64_t duration_ms = outcome.trace().has_timings()
-                                         ? outcome.trace().timings().duration_ms()
-                                         : to_unix_milliseconds(context_.host.get_wall_time()) -
-                                               task->submit_time_ms() - task->assign_delay_ms();
-    pick_cycles_[kind].add_sample(std::max<Duration>(1ms * duration_ms, 0ns));
+void TimingMonitor::record_pick(const proto::Task& task, const proto::AttemptTrace& trace) {
+  const auto owner = brain_kinds_.find(
+      BrainId{context_.state.get_robots().get_robot(RobotId{task.robot_id()}).owner().brain_id()});
+  OwnerKind kind = owner != brain_kinds_.end() ? owner->second : OwnerKind{};
+  if (trace.model_versions_size() > 1) {
+    kind.back() = kMixedVersions;
   }
+  const std::int64_t duration_ms = trace.has_timings()
+                                       ? trace.timings().duration_ms()
+                                       : to_unix_milliseconds(context_.host.get_wall_time()) -
+                                             task.submit_time_ms() - task.assign_delay_ms();
+  pick_cycles_[kind].add_sample(std::max<Duration>(1ms * duration_ms, 0ns));
 }
 
 proto::CapacitySample TimingMonitor::sample_capacity(BrainTime now) {

@@ -21,8 +21,7 @@ class TimingMonitor {
   explicit TimingMonitor(const LeaderContext& context) : context_(context) {}
 
   void record_sync(BrainTime now, RobotId robot_id, const proto::SyncRequest& sync);
-  // Counts the pick, if `plan` ends the robot's current attempt with one.
-  void record_plan(const proto::RobotOperation& plan);
+  void record_pick(const proto::Task& task, const proto::AttemptTrace& trace);
   // Call it about once a second. Returns the sum over the pools.
   proto::CapacitySample sample_capacity(BrainTime now);
 

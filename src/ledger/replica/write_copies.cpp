@@ -13,7 +13,8 @@ bool needs_write_id(const proto::LedgerRequest& request) {
   return request.has_cancel_task() || request.has_resolve_task() ||
          request.has_set_robot_access() || request.has_resume_site() || request.has_retry_task() ||
          request.has_set_task_priority() || request.has_cancel_group() ||
-         request.has_purge_tasks() || request.has_change_model();
+         request.has_purge_tasks() || request.has_set_robot_pause() ||
+         request.has_change_takeover() || request.has_change_model();
 }
 
 }  // namespace

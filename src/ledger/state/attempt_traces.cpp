@@ -55,6 +55,14 @@ void trace_transition(const TaskTransaction& transaction, proto::Task& task,
   }
 }
 
+void trace_takeover(const TaskTransaction& transaction, RobotId robot_id) {
+  if (const proto::Task* running_task = transaction.tasks.find_robot_task(robot_id)) {
+    proto::Task task = *running_task;
+    modify_attempt_trace(task, task.attempt()).set_was_taken_over(true);
+    transaction.update_task(std::move(task));
+  }
+}
+
 bool is_new_trace(const proto::Task& task, RobotId robot_id, const proto::Outcome& report) {
   const proto::AttemptTrace* trace = find_attempt_trace(task, report.key().attempt());
   return report.trace().has_timings() && (trace == nullptr || !trace->has_timings()) &&
@@ -70,6 +78,7 @@ bool add_reported_trace(const TaskTransaction& transaction, proto::Task& task, R
   proto::AttemptTrace& trace = modify_attempt_trace(task, report.key().attempt());
   proto::AttemptTrace merged_trace = report.trace();
   merged_trace.set_attempt(trace.attempt());
+  merged_trace.set_was_taken_over(trace.was_taken_over());
   merged_trace.clear_start_ms();
   if (trace.has_start_ms()) {
     merged_trace.set_start_ms(trace.start_ms());

@@ -13,6 +13,9 @@ const proto::AttemptTrace* find_attempt_trace(const proto::Task& task, std::uint
 void trace_transition(const TaskTransaction& transaction, proto::Task& task,
                       proto::TaskState state);
 
+// Marks the robot's running attempt, if it has one.
+void trace_takeover(const TaskTransaction& transaction, RobotId robot_id);
+
 // Whether `report` has the first trace from the robot that had the attempt.
 bool is_new_trace(const proto::Task& task, RobotId robot_id, const proto::Outcome& report);
 // Adds it to `task`, if is_new_trace. Returns true if it did.

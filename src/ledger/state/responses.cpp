@@ -23,6 +23,12 @@ proto::LedgerResponse make_task_response(proto::Task task) {
   return response;
 }
 
+proto::LedgerResponse make_robot_not_found_response(RobotId robot_id) {
+  return make_error_response(
+      proto::LedgerResponse::STATUS_NOT_FOUND,
+      fmt::format("robot={} is not enrolled and has never booted", robot_id.value));
+}
+
 proto::LedgerResponse make_task_not_found_response(std::string_view task_id) {
   return make_error_response(proto::LedgerResponse::STATUS_NOT_FOUND,
                              fmt::format("task id={} does not exist", task_id));

@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "fleetbrain/identifiers.h"
 #include "proto/ledger.pb.h"
 
 namespace fleetbrain {
@@ -26,6 +27,7 @@ proto::LedgerResponse make_error_response(proto::LedgerResponse::Status status,
 proto::LedgerResponse make_not_leader_response();
 proto::LedgerResponse make_task_response(proto::Task task);
 proto::LedgerResponse make_task_not_found_response(std::string_view task_id);
+proto::LedgerResponse make_robot_not_found_response(RobotId robot_id);
 
 inline bool is_ok(const proto::LedgerResponse& response) {
   return response.status() == proto::LedgerResponse::STATUS_OK;

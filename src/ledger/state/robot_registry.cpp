@@ -45,6 +45,12 @@ void allocate_epochs(proto::RobotRecord& robot, const proto::LeaseChange& change
   }
 }
 
+void allocate_takeover_epoch(proto::RobotRecord& robot, std::uint32_t generation) {
+  clear_leases(robot);
+  robot.set_last_epoch(kEpochSeries.get_next_number(robot.last_epoch(), generation));
+  robot.mutable_takeover()->set_epoch(robot.last_epoch());
+}
+
 std::uint64_t get_next_boot_count(const proto::RobotRecord& robot, std::uint32_t generation) {
   // After skip_used_boot, the robot's epochs are of a later generation than the site's.
   const std::uint32_t robot_generation =
@@ -140,6 +146,10 @@ bool RobotRegistry::boot_robot(const proto::BootOperation& operation, std::uint3
     return false;
   }
   proto::RobotRecord& robot = modify_robot(robot_id);
+  if (operation.request().is_taken_over() && !robot.has_takeover() &&
+      robot.boot_count() <= get_boot_count_base(generation)) {
+    robot.mutable_takeover()->set_start_time_ms(time_ms);
+  }
   robot.set_boot_count(static_cast<std::uint32_t>(boot_count));
   robot.set_boot_nonce(operation.request().nonce());
   robot.set_sdk_version(operation.request().sdk_version());
@@ -148,7 +158,11 @@ bool RobotRegistry::boot_robot(const proto::BootOperation& operation, std::uint3
   robot.set_secret_number(operation.secret_number());
   robot.set_boot_key_generation(std::max(robot.boot_key_generation(), operation.key_generation()));
   clear_leases(robot);
-  allocate_epochs(robot, operation.lease_change(), generation);
+  if (robot.has_takeover()) {
+    allocate_takeover_epoch(robot, generation);
+  } else {
+    allocate_epochs(robot, operation.lease_change(), generation);
+  }
   add_event(robot, proto::RobotEvent::KIND_BOOTED, time_ms);
   write_robot(robot_id);
   return true;
@@ -275,6 +289,28 @@ void RobotRegistry::record_release(const proto::ReleaseOperation& operation) {
   robot.set_released_quarantine_sequence(
       std::max(robot.released_quarantine_sequence(), operation.quarantine_sequence()));
   robot.set_released_permit_number(get_next_permit_number(robot));
+  write_robot(robot_id);
+}
+
+void RobotRegistry::set_robot_pause(const proto::RobotPauseRequest& request) {
+  const RobotId robot_id{request.robot_id()};
+  modify_robot(robot_id).set_is_paused(request.is_paused());
+  write_robot(robot_id);
+}
+
+void RobotRegistry::start_takeover(const proto::TakeoverRequest& request, std::uint32_t generation,
+                                   std::int64_t time_ms) {
+  const RobotId robot_id{request.robot_id()};
+  proto::RobotRecord& robot = modify_robot(robot_id);
+  allocate_takeover_epoch(robot, generation);
+  robot.mutable_takeover()->set_session(request.session());
+  robot.mutable_takeover()->set_operator_name(request.operator_name());
+  robot.mutable_takeover()->set_start_time_ms(time_ms);
+  write_robot(robot_id);
+}
+
+void RobotRegistry::end_takeover(RobotId robot_id) {
+  modify_robot(robot_id).clear_takeover();
   write_robot(robot_id);
 }
 

@@ -11,6 +11,10 @@
 
 namespace fleetbrain {
 
+inline bool may_get_task(const proto::RobotRecord& robot) {
+  return !robot.is_paused() && !robot.has_takeover();
+}
+
 // The standby grant of `robot` that has `epoch` and is newer than the owner's, or nullptr.
 const proto::Lease* find_standby_lease(const proto::RobotRecord& robot, std::uint64_t epoch);
 
@@ -71,6 +75,11 @@ class RobotRegistry {
   void record_report(const proto::RobotOperation& operation);
   void record_presence(const proto::PresenceOperation& operation);
   void record_release(const proto::ReleaseOperation& operation);
+  void set_robot_pause(const proto::RobotPauseRequest& request);
+  // Withdraws the robot's leases, and gives the takeover a higher epoch than theirs.
+  void start_takeover(const proto::TakeoverRequest& request, std::uint32_t generation,
+                      std::int64_t time_ms);
+  void end_takeover(RobotId robot_id);
   void count_permit(RobotId robot_id, std::uint64_t acknowledged_pick_count);
   // `time_ms` is 0 before version 4.
   void count_failed_grasp(RobotId robot_id, std::int64_t time_ms);

@@ -9,6 +9,7 @@
 #include "ledger/state/model_records.h"
 #include "ledger/state/responses.h"
 #include "ledger/state/state_records.h"
+#include "ledger/state/takeovers.h"
 #include "ledger/state/task_attempts.h"
 #include "ledger/state/task_operator_actions.h"
 #include "ledger/state/task_outcomes.h"
@@ -304,6 +305,15 @@ proto::LedgerResponse SiteState::apply_operation(TaskTransaction& transaction,
     case proto::Operation::kReleaseRobot:
       robots_.record_release(operation.release_robot());
       break;
+    case proto::Operation::kChangeTakeover:
+      return change_takeover(transaction, operation.change_takeover());
+    case proto::Operation::kSetRobotPause:
+      if (const RobotId robot_id{operation.set_robot_pause().robot_id()};
+          !robots_.get_robots().contains(robot_id)) {
+        return make_robot_not_found_response(robot_id);
+      }
+      robots_.set_robot_pause(operation.set_robot_pause());
+      break;
     case proto::Operation::kPurgeTasks:
       return purge_tasks(transaction, operation.purge_tasks());
     case proto::Operation::BODY_NOT_SET:
@@ -317,6 +327,9 @@ void SiteState::boot_robot(TaskTransaction& transaction, proto::BootOperation& o
   if (!transaction.has_version_3()) {
     operation.mutable_request()->clear_sdk_version();
     operation.mutable_request()->clear_labels();
+  }
+  if (!transaction.has_version_5()) {
+    operation.mutable_request()->clear_is_taken_over();
   }
   if (robots_.boot_robot(operation, get_generation(), time_ms)) {
     withdraw_assignment(transaction, RobotId{operation.robot_id()},
@@ -341,11 +354,14 @@ void SiteState::update_robot(TaskTransaction& transaction, const proto::RobotOpe
   }
   const proto::RobotRecord& robot = robots_.get_robot(robot_id);
   const bool is_current = robot.boot_count() == boot_count.value && !robot.is_disabled();
-  if (is_current && operation.has_lease_change()) {
+  if (is_current && operation.has_lease_change() && !robot.has_takeover()) {
     robots_.change_lease(robot_id, operation.lease_change(), get_generation(), time_ms);
   }
   if (is_current && operation.has_started_attempt()) {
     start_attempt(transaction, robot_id, boot_count, operation.started_attempt());
+  }
+  if (operation.has_help_request()) {
+    record_help_request(transaction, robot_id, operation.help_request());
   }
   if (operation.has_release()) {
     release_attempt(transaction, robot_id, operation.release());

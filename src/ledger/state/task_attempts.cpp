@@ -33,7 +33,7 @@ void assign_next_task(TaskTransaction& transaction, const proto::RobotOperation&
   std::optional<proto::Task> next_task =
       transaction.tasks.find_next_task(claim, transaction.robots.get_robot(robot_id).labels());
   if (!next_task || transaction.tasks.find_robot_task(robot_id) != nullptr ||
-      transaction.history.has_hold()) {
+      transaction.history.has_hold() || !may_get_task(transaction.robots.get_robot(robot_id))) {
     return;
   }
   if (SiteHistory& history = transaction.history;
@@ -73,6 +73,15 @@ void start_attempt(TaskTransaction& transaction, RobotId robot_id, BootCount boo
     }
     trace_transition(transaction, started_task, TASK_STATE_STARTED);
     transaction.change_state(std::move(started_task), TASK_STATE_STARTED);
+  }
+}
+
+void record_help_request(TaskTransaction& transaction, RobotId robot_id,
+                         const proto::HelpRequest& request) {
+  if (const proto::Task* task = transaction.tasks.find_robot_task(robot_id);
+      task != nullptr && is_same_attempt(*task, request.key()) &&
+      request.reason() > task->help_reason()) {
+    transaction.set_help_reason(*task, request.reason());
   }
 }
 

@@ -24,5 +24,8 @@ void doubt_attempt(TaskTransaction& transaction, proto::Task task, proto::DoubtR
 // Ends the robot's attempt for `reason`, unless it has started.
 void withdraw_assignment(TaskTransaction& transaction, RobotId robot_id,
                          proto::FailureReason reason);
+// Changes nothing unless the attempt is running, and has had no such request.
+void record_help_request(TaskTransaction& transaction, RobotId robot_id,
+                         const proto::HelpRequest& request);
 
 }  // namespace fleetbrain

@@ -100,6 +100,9 @@ void TaskTransaction::change_state(proto::Task task, proto::TaskState state) con
   if (state != TASK_STATE_IN_DOUBT) {
     task.clear_doubt_reason();
   }
+  if (state != TASK_STATE_STARTED) {
+    task.clear_help_reason();
+  }
   if (state == TASK_STATE_QUEUED) {
     task.clear_robot_id();
     task.clear_boot_count();
@@ -162,6 +165,17 @@ void TaskTransaction::append_pick(proto::Task& task, const proto::Outcome& repor
     *pick.mutable_details() = report.details();
   }
   task.set_pick_sequence(history.append_pick(pick));
+}
+
+void TaskTransaction::set_help_reason(proto::Task task, proto::HelpReason reason) const {
+  task.set_help_reason(reason);
+  proto::TaskEvent event =
+      make_task_event(reason == proto::HELP_REASON_STUCK ? proto::TaskEvent::TYPE_STUCK
+                                                         : proto::TaskEvent::TYPE_HELP_REQUESTED,
+                      task);
+  event.mutable_attempt()->set_robot_id(task.robot_id());
+  events.append_event(std::move(event), command.time_ms());
+  update_task(std::move(task));
 }
 
 void TaskTransaction::set_alarm(proto::Task& task, proto::Alarm alarm) const {

@@ -28,6 +28,8 @@ struct TaskTransaction {
   // resolution.
   void append_pick(proto::Task& task, const proto::Outcome& report) const;
   void set_alarm(proto::Task& task, proto::Alarm alarm) const;
+  // Stores the running `task`, and logs the event.
+  void set_help_reason(proto::Task task, proto::HelpReason reason) const;
 
   TaskTable& tasks;
   SiteHistory& history;

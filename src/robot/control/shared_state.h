@@ -97,6 +97,7 @@ struct SharedState {
   std::atomic<bool> has_pending_events = false;
   std::atomic<bool> is_accepting_tasks = true;
   std::atomic<bool> is_boot_fenced = false;
+  std::atomic<bool> is_taken_over = false;  // The fallback only brakes then.
   std::atomic<ActivityMode> activity_mode = ActivityMode::kAutomatic;
   std::atomic<std::uint64_t> scene_version = 0;
   std::atomic<Epoch> adopted_epoch{};

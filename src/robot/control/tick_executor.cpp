@@ -241,7 +241,8 @@ TICK_INLINE bool TickExecutor::follow_chunk(const Chunk& chunk, const TickInstan
 void TickExecutor::follow_fallback(RobotTime now, Duration step) noexcept {
   increment_counter(shared_.fallback_tick_count);
   limiter_.set_braking_target(step);
-  if (fallback_ != nullptr && invalid_tick_count_ == 0) {
+  if (fallback_ != nullptr && invalid_tick_count_ == 0 &&
+      !shared_.is_taken_over.load(std::memory_order_relaxed)) {
     fallback_->compute_target(now, monitor_.get_state(), limiter_.get_target());
     limiter_.sanitize_fallback_target(step);
   }

@@ -7,6 +7,7 @@ namespace {
 
 // The ledger assigns the next attempt only with a reply, so more occur only in a storm of faults.
 constexpr std::size_t kMaxEndedAttemptCount = 4;
+constexpr std::string_view kHelpOutputName = "request_help";
 
 }  // namespace
 
@@ -34,6 +35,7 @@ void AttemptTracer::observe_attempt(RobotTime now) {
 }
 
 void AttemptTracer::end_attempt(RobotTime now) {
+  requests_help_ = false;
   first_sequence_.reset();
   if (!report_) {
     return;
@@ -75,6 +77,13 @@ void AttemptTracer::record_source(BrainId brain_id, const std::string& model_ver
   }
 }
 
+void AttemptTracer::record_outputs(const proto::Chunk& chunk) {
+  for (const proto::OutputSeries& output : chunk.outputs()) {
+    requests_help_ |= output.name() == kHelpOutputName &&
+                      std::ranges::any_of(output.values(), [](float value) { return value != 0; });
+  }
+}
+
 void AttemptTracer::record_missed_chunks(PlanSequence sequence, std::uint64_t count) {
   if (TimingSamples* samples = find_samples(sequence)) {
     samples->add_missed_chunks(std::min(count, sequence.value - first_sequence_.value().value));
@@ -82,6 +91,7 @@ void AttemptTracer::record_missed_chunks(PlanSequence sequence, std::uint64_t co
 }
 
 void AttemptTracer::fill_sync_request(proto::SyncRequest& request) {
+  request.set_requests_help(requests_help_);
   for (EndedAttempt& attempt : ended_attempts_) {
     if (attempt.has_outcome) {
       auto& outcomes = *request.mutable_outcomes();

@@ -25,6 +25,8 @@ class AttemptTracer {
   // The request `sequence` follows `count` consecutive ones without a chunk.
   void record_missed_chunks(PlanSequence sequence, std::uint64_t count);
   void record_fallback(Duration duration) { samples_.add_fallback(duration); }
+  // Of an accepted chunk. The ledger learns of its request for help with the next sync.
+  void record_outputs(const proto::Chunk& chunk);
 
   // `request` has its outcomes.
   void fill_sync_request(proto::SyncRequest& request);
@@ -46,6 +48,7 @@ class AttemptTracer {
   std::optional<proto::Outcome> report_;  // Of the open attempt, if it is traced.
   std::optional<PlanSequence> first_sequence_;
   TimingSamples samples_;
+  bool requests_help_ = false;
   std::vector<EndedAttempt> ended_attempts_;  // Oldest first.
 };
 

@@ -108,6 +108,11 @@ RobotTime ChunkSession::get_next_deadline() const {
   return std::min({deadline, cycle_.get_next_overdue_time(), deliveries_.get_next_deadline()});
 }
 
+PlanSequence ChunkSession::get_next_sequence() const {
+  const PlanSequence first_sequence = make_plan_sequence(context_.leases.get_boot_count(), 0);
+  return {std::max({cycle_.get_newest_sequence(), reserved_sequence_, first_sequence}).value + 1};
+}
+
 Result<> ChunkSession::send_request(RobotTime now) {
   const RobotOptions& options = context_.options;
   cycle_.start_period(now);
@@ -136,9 +141,7 @@ Result<> ChunkSession::send_request(RobotTime now) {
   }
 
   const HeldGrant& grant = *context_.leases.get_active_grant();
-  const PlanSequence previous_sequence = std::max(
-      cycle_.get_newest_sequence(), make_plan_sequence(context_.leases.get_boot_count(), 0));
-  ChunkHeader header{.sequence = PlanSequence{previous_sequence.value + 1},
+  ChunkHeader header{.sequence = get_next_sequence(),
                      .lease = grant.lease,
                      .observation_time = now,
                      .start_time = choose_earliest_start_time(now),

@@ -50,12 +50,16 @@ class ChunkSession {
   [[nodiscard]] Duration get_period() const { return cycle_.get_period(); }
   // True when the boot's 32-bit counter of sequences is nearly exhausted.
   [[nodiscard]] bool needs_new_boot() const;
+  // For OperatorSession, whose chunks take their place in the same order.
+  PlanSequence reserve_sequence() { return reserved_sequence_ = get_next_sequence(); }
+  ChunkPublisher& get_publisher() { return publisher_; }
   void prefetch_buffers() const noexcept {
     cycle_.prefetch_buffers();
     publisher_.prefetch_buffers();
   }
 
  private:
+  [[nodiscard]] PlanSequence get_next_sequence() const;
   bool prepare_observation(RobotTime now);
   Result<> send_request(RobotTime now);
   [[nodiscard]] RobotTime choose_earliest_start_time(RobotTime now) const;
@@ -96,6 +100,7 @@ class ChunkSession {
   DeliveryMonitor deliveries_;
   Duration active_period_;
   Duration start_delay_{};
+  PlanSequence reserved_sequence_;
   PlanSequence newest_replied_sequence_;
   PlanSequence newest_received_sequence_;  // Of a chunk, accepted or not.
   RobotTime newest_reply_time_;

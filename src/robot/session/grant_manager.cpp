@@ -16,6 +16,15 @@ void GrantManager::drop_grants() {
   detector_.reset_standby();
 }
 
+bool GrantManager::start_takeover(Epoch epoch) {
+  if (epoch <= highest_active_epoch_) {
+    return false;
+  }
+  drop_grants();
+  highest_active_epoch_ = takeover_epoch_ = epoch;
+  return true;
+}
+
 std::optional<HeldGrant> GrantManager::parse_grant(const proto::Grant& grant) const {
   if (grant.boot_count() != boot_count_.value || Epoch{grant.epoch()} <= highest_active_epoch_) {
     return std::nullopt;
@@ -32,6 +41,7 @@ std::optional<HeldGrant> GrantManager::parse_grant(const proto::Grant& grant) co
 
 void GrantManager::activate_grant(HeldGrant grant) {
   highest_active_epoch_ = grant.lease.epoch;
+  takeover_epoch_ = {};
   active_ = std::move(grant);
   probe_losses_ = {};
   detector_.reset_owner();

@@ -39,6 +39,11 @@ class GrantManager {
   // Drops the grants of the previous boot.
   void start_boot(BootCount boot_count);
   void drop_grants();
+  // Drops the grants, and accepts no other up to `epoch`. Returns false, and changes nothing,
+  // unless `epoch` is above that of every earlier active grant and takeover.
+  bool start_takeover(Epoch epoch);
+  // 0 unless a takeover has begun since the newest active grant.
+  [[nodiscard]] Epoch get_takeover_epoch() const { return takeover_epoch_; }
   // Ignores a grant that is absent, malformed, of another boot, or not newer than the held ones.
   Change accept_grants(const proto::Grant& active_grant, const proto::Grant& standby_grant);
 
@@ -56,6 +61,7 @@ class GrantManager {
   ProbeLossRecord probe_losses_;
   BootCount boot_count_;
   Epoch highest_active_epoch_;  // Of all boots of this core.
+  Epoch takeover_epoch_;
   std::optional<HeldGrant> active_;
   std::optional<HeldGrant> standby_;
 };

@@ -37,6 +37,8 @@ proto::SyncRequest::ControlState to_control_state(SessionState state) {
       return proto::SyncRequest::CONTROL_STATE_CLOUD;
     case SessionState::kRefused:
       return proto::SyncRequest::CONTROL_STATE_REFUSED;
+    case SessionState::kTakenOver:
+      return proto::SyncRequest::CONTROL_STATE_TAKEN_OVER;
     case SessionState::kBooting:
     case SessionState::kStarting:
       return proto::SyncRequest::CONTROL_STATE_STARTING;
@@ -127,6 +129,9 @@ SessionState LedgerSession::get_state(RobotTime now) const {
   if (is_fenced()) {
     return SessionState::kFenced;
   }
+  if (operator_.is_active()) {
+    return SessionState::kTakenOver;
+  }
   return context_.leases.get_active_grant() ? chunks_.get_state(now) : SessionState::kBooting;
 }
 
@@ -163,6 +168,7 @@ void LedgerSession::handle_boot_reply(RobotTime now, const Endpoint& source,
   context_.leases.start_boot(boot_count);
   chunks_.handle_lease_change(
       now, context_.leases.accept_grants(reply.active_grant(), reply.standby_grant()));
+  operator_.handle_takeover(now, Epoch{reply.takeover_epoch()});
   // The first sync normally follows the first chunk. It is not sent now, which would double the
   // ledger's load in a cold start of the fleet.
   reported_state_ = collect_state(now);
@@ -180,6 +186,8 @@ void LedgerSession::handle_sync_reply(RobotTime now, const Endpoint& source,
   if (!is_fenced() && reply.boot_status() == proto::SyncReply::BOOT_STATUS_CURRENT) {
     chunks_.handle_lease_change(
         now, context_.leases.accept_grants(reply.active_grant(), reply.standby_grant()));
+    operator_.handle_takeover(now, Epoch{reply.takeover_epoch()});
+    operator_.handle_command(now, reply.operator_command());
   }
   if (reply.sync_id() <= replied_sync_id_) {
     return;
@@ -313,6 +321,9 @@ void LedgerSession::handle_timeout(RobotTime now) {
     is_next_call_periodic_ = false;
     retry_count_ = 0;
   }
+  if (!is_booting() && !is_fenced() && operator_.prepare_observation(now)) {
+    schedule_call(now);
+  }
   if (now < get_call_time(/*shares_access=*/context_.message_sender.get_send_time() == now)) {
     return;
   }
@@ -320,6 +331,7 @@ void LedgerSession::handle_timeout(RobotTime now) {
   if (is_booting()) {
     journal_.get_coverage().fill_boot_request(*message.mutable_boot_request());
     message.mutable_boot_request()->set_nonce(boot_nonce_);
+    message.mutable_boot_request()->set_is_taken_over(operator_.is_active());
     message.mutable_boot_request()->set_labels(*make_label_set(context_.options.labels));
     message.mutable_boot_request()->set_pool(context_.pool);
     message.mutable_boot_request()->set_expected_boot_count(expected_boot_count_.value);
@@ -383,6 +395,9 @@ void LedgerSession::encode_sync_request(RobotTime now, proto::SyncRequest& reque
       context_.shared.fallback_tick_count.load(std::memory_order_relaxed));
   request.set_turnaround_us(static_cast<std::uint32_t>(chunks_.get_turnaround() / 1us));
   context_.timings.fill_sync_request(now, request);
+  if (!is_fenced()) {
+    operator_.fill_sync_request(now, request);
+  }
 }
 
 Duration LedgerSession::draw_retry_interval() {

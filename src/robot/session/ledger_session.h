@@ -4,6 +4,7 @@
 
 #include "robot/session/chunk_session.h"
 #include "robot/session/ledger_router.h"
+#include "robot/session/operator_session.h"
 #include "support/common/random.h"
 
 namespace fleetbrain {
@@ -21,7 +22,8 @@ class LedgerSession {
   // Sends the call that is due, or a sync if the state has changed.
   void handle_timeout(RobotTime now);
   [[nodiscard]] RobotTime get_next_deadline() const {
-    return get_call_time(/*shares_access=*/false);
+    return std::min(get_call_time(/*shares_access=*/false),
+                    is_booting() || is_fenced() ? RobotTime::max() : operator_.get_next_deadline());
   }
   [[nodiscard]] SessionState get_state(RobotTime now) const;
   LedgerRouter& get_router() { return router_; }
@@ -59,6 +61,7 @@ class LedgerSession {
   SecureRandom& secure_random_;
   Random random_;
   LedgerRouter router_;
+  OperatorSession operator_{context_, chunks_};
 
   std::string boot_nonce_;  // Empty unless a boot request is in progress.
   BootCount expected_boot_count_;

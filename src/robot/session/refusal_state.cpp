@@ -69,7 +69,8 @@ Reason::Reason RefusalState::get_reason() const {
 }
 
 std::string RefusalState::get_description(SessionState state) const {
-  if (state == SessionState::kBooting || state == SessionState::kFenced) {
+  if (state == SessionState::kBooting || state == SessionState::kFenced ||
+      state == SessionState::kTakenOver) {
     return {};
   }
   if (send_error_) {

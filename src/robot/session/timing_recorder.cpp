@@ -6,7 +6,6 @@ void TimingRecorder::observe_state(RobotTime now, BootCount boot_count) {
   // The new boot can be that of another ledger, which must not learn of earlier attempts.
   if (std::exchange(boot_count_, boot_count) != boot_count) {
     tracer_.discard_traces();
-    accepted_sequence_ = make_plan_sequence(boot_count, 0);
   }
   if (now >= interval_end_time_) {
     interval_end_time_ = now + kRecentInterval;
@@ -34,6 +33,10 @@ void TimingRecorder::record_missed_chunks(PlanSequence sequence) {
 void TimingRecorder::fill_chunk_request(const MotionSnapshot& snapshot,
                                         proto::ChunkRequest& request) {
   const PlanSequence sequence{request.sequence()};
+  // A boot has begun, or an operator's observations have used the sequences between.
+  if (std::exchange(request_sequence_, sequence).value + 1 != sequence.value) {
+    accepted_sequence_ = {sequence.value - 1};
+  }
   request.clear_chunk_timings();
   if (Epoch{request.grant().epoch()} == reported_epoch_) {
     request.mutable_chunk_timings()->Add(unreported_chunks_.begin(), unreported_chunks_.end());
@@ -61,6 +64,7 @@ void TimingRecorder::record_chunk(RobotTime now, const ChunkHeader& header,
   }
   if (is_accepted && attempt_samples != nullptr) {
     tracer_.record_source(header.lease.brain_id, chunk.has_model_time_us() ? model_version_ : "");
+    tracer_.record_outputs(chunk);
   }
   if (!chunk.schedule().has_arrival_time_us()) {
     return;

@@ -39,6 +39,7 @@ class TimingRecorder {
   bool has_run_chunk_ = false;  // The wait for the first one is no loss of cloud control.
   RobotTime interval_end_time_ = RobotTime::min();
   std::size_t interval_index_ = 0;
+  PlanSequence request_sequence_;
   PlanSequence accepted_sequence_;
   Epoch reported_epoch_;  // Of unreported_chunks_.
   std::vector<std::uint32_t> unreported_chunks_;

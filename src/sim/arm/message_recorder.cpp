@@ -30,6 +30,12 @@ void record_pick_steps(const proto::SyncReply& reply, Duration now, const RobotL
 
 void record_uplink(const proto::UplinkMessage& message, const RobotClock& clock,
                    std::uint32_t robot, VideoModel& video, HistoryWriter& history) {
+  if (const proto::OperatorObservation& observation = message.sync_request().operator_observation();
+      observation.has_request()) {
+    history.record_event(TakeoverEvent{
+        clock.to_run_time(RobotTime{Duration{observation.request().observation_time_ns()}}), robot,
+        TakeoverStep::kObservation, observation.epoch(), observation.request().sequence()});
+  }
   if (!message.has_chunk_request()) {
     return;
   }
@@ -74,6 +80,11 @@ void record_downlink(const proto::DownlinkMessage& message, RobotTime arrival_ti
   } else if (message.has_sync_reply()) {
     record_grants(message.sync_reply(), now, robot, history);
     record_pick_steps(message.sync_reply(), now, location, history);
+    if (const proto::OperatorCommand& command = message.sync_reply().operator_command();
+        command.epoch() != 0) {
+      history.record_event(
+          TakeoverEvent{now, robot, TakeoverStep::kCommand, command.epoch(), command.sequence()});
+    }
   }
 }
 

@@ -277,8 +277,9 @@ void SimulatedArm::observe_chunk_timing(RobotTime now, PlanSequence sequence,
 void SimulatedArm::observe_downlink(RobotTime now, const Endpoint& /*source*/,
                                     const proto::DownlinkMessage& message) {
   has_session_update_ |= message.has_sync_reply();
-  if (state_monitor_ && is_input_fault(message.go_local().reason())) {
-    state_monitor_->handle_input_fault();
+  if (state_monitor_ && (is_input_fault(message.go_local().reason()) ||
+                         message.sync_reply().has_operator_command())) {
+    state_monitor_->handle_state_loss();
   }
   if (message.sync_reply().has_assignment()) {
     environment_.observe_assignment(message.sync_reply().assignment().key().task_id());

@@ -96,6 +96,7 @@ class SimulatedArm final : private RobotEnvironment {
   void set_credentials(RobotCredentials credentials) { credentials_ = std::move(credentials); }
   // Requires is_powered_on().
   [[nodiscard]] RobotStatus get_status(Duration now) const;
+  [[nodiscard]] const WorkCell& get_cell() const { return cell_; }
 
  private:
   void send_datagram(const Endpoint& destination, std::string_view packet) override;

@@ -18,8 +18,8 @@ class StateMonitor {
 
   // Returns the description of a violation, at most once for each chunk.
   std::optional<std::string> check_tick(RobotTime now, const TickOutput& output);
-  // The robot may discard its state after the policy has refused its input.
-  void handle_input_fault() { started_chunks_.clear(); }
+  // The robot may discard its state after the policy has refused its input, or in a takeover.
+  void handle_state_loss() { started_chunks_.clear(); }
 
  private:
   struct StartedChunk {

@@ -75,6 +75,7 @@ class ShardChecker {
     totals.fleet.robots += robot.robot < context_.robots.size() ? 1 : 0;
     const Availability& availability = pools_.get_availability(robot.context.pool);
     check_motion_safety(robot, totals);
+    check_takeovers(robot, totals);
     check_video_references(robot, totals);
     check_recovery(robot, availability, totals);
     check_input_isolation(robot, availability, totals);

@@ -12,6 +12,9 @@ void check_motion_safety(const RobotHistory& robot, Totals& totals);
 // P7 for video: a chunk comes only from a frame that was decoded with its reference.
 void check_video_references(const RobotHistory& robot, Totals& totals);
 
+// P1, P6 and P7 for the time in which an operator holds the robot.
+void check_takeovers(const RobotHistory& robot, Totals& totals);
+
 // P4 and the recovery figures.
 void check_recovery(const RobotHistory& robot, const Availability& availability, Totals& totals);
 

@@ -11,7 +11,8 @@ auto tie_vectors(RobotEvents& events) {
   return std::tie(events.power_ons, events.power_offs, events.tick_runs, events.requests,
                   events.replies, events.chunk_replays, events.grants, events.scene_changes,
                   events.roaming_gaps, events.traffic, events.motion, events.tracking,
-                  events.chunk_timings, events.trace_reads, events.frames, events.pictures);
+                  events.chunk_timings, events.trace_reads, events.takeovers, events.frames,
+                  events.pictures);
 }
 
 template <typename T>
@@ -172,7 +173,8 @@ void RobotHistory::index_link_faults() {
         }
       }
     } else if (is_link_fault ||
-               ((kind == FaultKind::kRobotPause || kind == FaultKind::kRobotRevoke) &&
+               ((kind == FaultKind::kRobotPause || kind == FaultKind::kRobotRevoke ||
+                 kind == FaultKind::kRobotTakeover) &&
                 applied.includes_robot(robot))) {
       degraded_times.add_interval(applied.interval);
     }

@@ -21,6 +21,7 @@ struct RobotEvents {
   std::vector<ChunkReplayEvent> chunk_replays;
   std::vector<ChunkTimingEvent> chunk_timings;
   std::vector<TraceReadEvent> trace_reads;
+  std::vector<TakeoverEvent> takeovers;
   std::vector<FrameEvent> frames;
   std::vector<PictureEvent> pictures;
   std::vector<GrantEvent> grants;
@@ -91,6 +92,12 @@ class RobotHistory {
   [[nodiscard]] std::uint64_t get_adopted_epoch(Duration time) const;
   // The end of the robot's bad_input fault or, if later, of the quarantine that P8 allows for it.
   [[nodiscard]] Duration get_quarantine_end(const AppliedFault& bad_input) const;
+  // Whether the robot has sent an operator an observation under `epoch`.
+  [[nodiscard]] bool is_takeover_epoch(std::uint64_t epoch) const {
+    return std::ranges::any_of(events.takeovers, [&](const TakeoverEvent& event) {
+      return event.step == TakeoverStep::kObservation && event.epoch == epoch;
+    });
+  }
   [[nodiscard]] std::string get_name() const;
   void report_violation(Totals& totals, Duration time, const char* promise,
                         std::string message) const;

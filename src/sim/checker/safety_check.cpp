@@ -59,7 +59,10 @@ class SafetyCheck {
         }
         if (span.run->epoch != 0 || span.run->sequence != 0) {
           check_order(boot, *span.run);
-          check_chunk(boot, *span.run, previous_run);
+          // check_takeovers has the rules for an operator's chunks.
+          if (!robot_.is_takeover_epoch(span.run->epoch)) {
+            check_chunk(boot, *span.run, previous_run);
+          }
         }
         previous_run = span.run;
       }

@@ -34,7 +34,8 @@ bool may_miss_report(const RunContext& context, const PickEvent& grasp, Duration
          std::ranges::any_of(context.faults, [&](const AppliedFault& applied) {
            const Fault& fault = *applied.fault;
            const bool is_robot_fault =
-               is_kind(fault, kRobotRestart, kRobotClone, kRobotRevoke, kRobotPause) &&
+               is_kind(fault, kRobotRestart, kRobotClone, kRobotRevoke, kRobotPause,
+                       kRobotTakeover) &&
                includes_robot_id(context, applied, grasp.site, grasp.robot_id);
            const bool is_link_fault =
                fault.kind == kPartition ||
@@ -405,7 +406,7 @@ bool has_restarted(const RunContext& context, std::uint32_t site, std::uint32_t 
   return std::ranges::any_of(context.faults, [&](const AppliedFault& applied) {
     const FaultKind kind = applied.fault->kind;
     return (kind == FaultKind::kRobotRestart || kind == FaultKind::kRobotClone ||
-            kind == FaultKind::kRobotRevoke) &&
+            kind == FaultKind::kRobotRevoke || kind == FaultKind::kRobotTakeover) &&
            applied.interval.start <= interval.end && interval.start <= applied.interval.end &&
            includes_robot_id(context, applied, site, robot_id);
   });

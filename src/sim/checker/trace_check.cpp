@@ -138,8 +138,10 @@ void check_traces(const RobotHistory& robot, Totals& totals) {
     return;
   }
   check_chunk_timings(robot, totals);
-  // A clone's attempts have the robot's id, and the ticks of a paused arm show no edges.
-  if (has_fault(robot, FaultKind::kRobotClone) || has_fault(robot, FaultKind::kRobotPause)) {
+  // A clone's attempts have the robot's id, the ticks of a paused arm show no edges, and an
+  // operator's chunks have no timings.
+  if (has_fault(robot, FaultKind::kRobotClone) || has_fault(robot, FaultKind::kRobotPause) ||
+      has_fault(robot, FaultKind::kRobotTakeover)) {
     return;
   }
   for (const TraceReadEvent& trace : robot.events.trace_reads) {

@@ -15,6 +15,7 @@
 #include "sim/fuzz/rollout_stage.h"
 #include "sim/fuzz/scenario_draft.h"
 #include "sim/fuzz/state_stage.h"
+#include "sim/fuzz/takeover_stage.h"
 #include "sim/fuzz/task_faults.h"
 #include "sim/fuzz/timing_stage.h"
 #include "sim/fuzz/upgrade_stage.h"
@@ -199,6 +200,7 @@ constexpr std::array kStages = {
     &draw_retention,     &draw_zones,       &draw_link_limits,
     &draw_decoding,      &draw_video,       &draw_pool,
     &draw_policy_state,  &draw_host_stalls, &draw_rollouts,
+    &draw_takeovers,
 };
 
 }  // namespace

@@ -9,6 +9,7 @@
 
 #include "fleetbrain/time.h"
 #include "sim/history/rollout_events.h"
+#include "sim/history/takeover_events.h"
 #include "sim/history/timing_events.h"
 #include "sim/history/video_events.h"
 
@@ -480,6 +481,6 @@ using Event =
                  WorkerFailureEvent, TrackingEvent, ReplicaOutdatedEvent, ResumeEvent,
                  EventPageEvent, PurgeEvent, IdReuseEvent, AlarmEvent, FinalPickEvent,
                  BrainStartEvent, BrainTerminationEvent, BrainExitEvent, ChunkTimingEvent,
-                 FrameEvent, PictureEvent, TraceReadEvent, RolloutEvent>;
+                 FrameEvent, PictureEvent, TraceReadEvent, RolloutEvent, TakeoverEvent>;
 
 }  // namespace fleetbrain::sim

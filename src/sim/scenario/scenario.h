@@ -243,6 +243,7 @@ enum class FaultKind : std::uint8_t {
   kRobotRevoke,      // site, duration: one robot is disabled, and then enrolled with a new key.
   kTaskCancel,       // site, count: a client tries to cancel that many open tasks in turn.
   kRobotPause,       // site, count, duration: the robots' processes are suspended.
+  kRobotTakeover,    // site, duration: operators hold one robot, and then release it.
 };
 
 enum class TargetKind : std::uint8_t {

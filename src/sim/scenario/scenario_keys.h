@@ -23,7 +23,7 @@ inline const std::vector<std::string_view> kFaultNames = {
     "load_change",   "disk_slow",       "disk_full",        "brain_clone",    "robot_clone",
     "config_change", "member_change",   "ledger_backup",    "ledger_restore", "replica_restore",
     "member_loss",   "forced_recovery", "ledger_reinstate", "ledger_archive", "id_reuse",
-    "robot_revoke",  "task_cancel",     "robot_pause"};
+    "robot_revoke",  "task_cancel",     "robot_pause",      "robot_takeover"};
 inline const std::vector<std::string_view> kDiskNames = {"keep", "empty", "stale", "corrupt"};
 inline const std::vector<std::string_view> kPeerNames = {"brains", "robots", "all"};
 inline const std::vector<std::string_view> kCodecNames = {"jpeg", "video"};
@@ -228,7 +228,7 @@ inline bool has_site_key(const Fault& fault) {
   using enum FaultKind;
   return is_kind(fault, kApOutage, kWifiDegrade, kBadInput, kBadTasks, kGripperFailure,
                  kRobotRestart, kRobotJoin, kTaskBurst, kRobotClone, kRobotPause, kRobotRevoke,
-                 kTaskCancel) ||
+                 kRobotTakeover, kTaskCancel) ||
          is_ledger_procedure(fault);
 }
 
@@ -244,7 +244,7 @@ inline bool has_count_key(const Fault& fault) {
   using enum FaultKind;
   return has_site_key(fault) &&
          !is_kind(fault, kApOutage, kWifiDegrade, kLedgerBackup, kLedgerRestore, kReplicaRestore,
-                  kLedgerReinstate, kLedgerArchive, kRobotRevoke);
+                  kLedgerReinstate, kLedgerArchive, kRobotRevoke, kRobotTakeover);
 }
 
 template <typename Keys>

@@ -120,7 +120,7 @@ void Fleet::end_fault(Duration now, std::uint32_t fault_index) {
       set_paused(now, robot, false);
       continue;
     }
-    if (kind == FaultKind::kRobotRevoke) {
+    if (kind == FaultKind::kRobotRevoke || kind == FaultKind::kRobotTakeover) {
       continue;
     }
     if (kind == FaultKind::kRobotClone) {

@@ -8,6 +8,7 @@
 #include "sim/virtual/doubt_resolver.h"
 #include "sim/virtual/history_choice.h"
 #include "sim/virtual/key_revocation.h"
+#include "sim/virtual/robot_takeover.h"
 #include "sim/virtual/site_resumption.h"
 #include "sim/virtual/task_cancellation.h"
 #include "sim/virtual/task_retrier.h"
@@ -39,6 +40,8 @@ Result<std::vector<std::uint32_t>> VirtualOperator::start_fault(std::uint32_t fa
   if (fault.kind == FaultKind::kRobotRevoke) {
     procedures_[fault_index] = plan_key_revocation(
         context_, context_.fleet.get_fault_robots(fault_index).front(), fault.duration);
+  } else if (fault.kind == FaultKind::kRobotTakeover) {
+    procedures_[fault_index] = plan_takeover(context_, fault_index);
   } else if (fault.kind == FaultKind::kTaskCancel) {
     procedures_[fault_index] = plan_cancellations(context_, fault.site, fault.count);
   } else if (fault.kind == FaultKind::kLedgerArchive) {

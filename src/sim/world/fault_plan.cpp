@@ -40,7 +40,7 @@ std::optional<Duration> get_fault_length(const Fault& fault) {
 bool draws_robots(const Fault& fault) {
   return is_arm_fault(fault) || fault.kind == FaultKind::kRobotRestart ||
          fault.kind == FaultKind::kRobotPause || fault.kind == FaultKind::kRobotClone ||
-         fault.kind == FaultKind::kRobotRevoke;
+         fault.kind == FaultKind::kRobotRevoke || fault.kind == FaultKind::kRobotTakeover;
 }
 
 bool is_drawn(const FaultTarget& target) {
@@ -129,7 +129,7 @@ Result<std::vector<IndexList>> plan_fault_robots(const Scenario& scenario) {
         }
       }
       auto drawn = draw_subset(scenario, step.fault, std::move(candidates),
-                               fault.kind == FaultKind::kRobotRevoke ? 1 : fault.count);
+                               has_count_key(fault) ? fault.count : 1);
       if (!drawn) {
         return drawn.error();
       }

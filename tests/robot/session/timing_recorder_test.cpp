@@ -130,6 +130,26 @@ TEST_F(TimingRecorderTest, TraceOfAWithdrawnAttemptIsRepeatedUntilAReply) {
   EXPECT_EQ(count_reports(), report_count);
 }
 
+TEST_F(TimingRecorderTest, RequestForHelpLastsUntilTheAttemptEnds) {
+  const auto run_with_output = [&](float value) {
+    modify_next_reply([value](proto::DownlinkMessage& reply) {
+      proto::OutputSeries& output = *reply.mutable_chunk()->add_outputs();
+      output.set_name("request_help");
+      output.add_offsets_us(0);
+      output.add_values(value);
+    });
+    cluster.run_for(3s);
+    return cluster.find_messages(kSyncCase).back().message.sync_request().requests_help();
+  };
+  EXPECT_FALSE(run_with_output(1));
+  start_task("first");
+  EXPECT_FALSE(run_with_output(0));
+  EXPECT_TRUE(run_with_output(1));
+  finish_task();
+  start_task("second");
+  EXPECT_FALSE(run_with_output(0));
+}
+
 TEST_F(TimingRecorderTest, SummaryCoversTheLastMinute) {
   cluster.brains[0].hold_time = 60ms;
   cluster.run_for(5s);

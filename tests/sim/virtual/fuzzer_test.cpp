@@ -60,7 +60,7 @@ TEST(FuzzerTest, GeneratedScenariosAreValidFilesAndCoverEveryFaultKind) {
       kinds.insert(fault.kind);
     }
   }
-  EXPECT_EQ(kinds.size(), static_cast<std::size_t>(FaultKind::kRobotPause) + 1);
+  EXPECT_EQ(kinds.size(), static_cast<std::size_t>(FaultKind::kRobotTakeover) + 1);
 }
 
 TEST(FuzzerTest, TheScenarioFileOfASeedReplaysItsHistory) {

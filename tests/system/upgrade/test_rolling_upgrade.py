@@ -156,6 +156,18 @@ def finish_open_tasks(cluster: LocalCluster) -> None:
     wait_until(cancel_queued_tasks)
 
 
+def check_traces(cluster: LocalCluster, picks: list[dict[str, Any]]) -> None:
+    """Only the picks "last-N" have run on the current SDK."""
+    for pick in picks:
+        attempt = cluster.send_request(
+            "GET", f"{SITE}/tasks/{pick['task_id']}/trace").parse_json()["attempts"][-1]
+        assert (attempt["robot"], attempt["outcome"]) == (pick["robot"], "picked")
+        if pick["task_id"].startswith("last-"):
+            assert attempt["timings"]["chunks"] > 0 and attempt["owners"]
+        else:
+            assert attempt["timings"] is None and attempt["steps"] is None
+
+
 @pytest.mark.parametrize("sdk_release", SDK_RELEASES)
 def test_rolling_upgrade_under_load(create_cluster: Callable[..., LocalCluster],
                                     sdk_release: Release) -> None:
@@ -186,6 +198,7 @@ def test_rolling_upgrade_under_load(create_cluster: Callable[..., LocalCluster],
                                  {"id": f"last-{robot_id}", "robot": robot_id})
         wait_for_every_arm_to_pick(cluster, 0)
 
+    check_traces(cluster, read_picks(cluster, 0))
     picked_ids = [pick["task_id"] for pick in read_picks(cluster, 0)]
     tasks = {task["id"]: task for task in
              cluster.run_json_command("task", "list", "north", "--limit", 1_000_000)}

@@ -1,0 +1,36 @@
+# Pause, stuck attempts and takeover
+
+## Problem
+
+A stuck arm showed as healthy, and a person could help it only by bypassing the lease, the limiter and the permit. Options marked "not built" were
+rejected by argument.
+
+## When an attempt is stuck
+
+A fixed timeout fits one cell. The limit is three times the 90th percentile of the pool's last 200 picks, and at least 15 s. The samples are in the
+leader's memory; the event is in the ledger, once for each attempt. A policy asks for help with an ordinary output, so no adapter needed a change.
+
+## The operator's path
+
+| Option | Result |
+|---|---|
+| The client speaks the robot protocol | It needs the cluster secret and a route to the robot. Not built |
+| A brain owns the arm, with the operator as its policy | Every failover, drain and scheduler rule would need an exception, and the standby must not continue with the model. Not built |
+| **The ledger holds an epoch that no brain has. Observations ride in syncs, and commands in their replies** | One rule fences the owner, the standby and an earlier operator. The arm stands still without a leader. Chosen |
+
+A command has targets, and the robot plans the motion from its own predicted state. An operator's trajectory would have to continue a plan that is
+a round trip old. The result is an ordinary chunk: it expires with its observation, and passes the validation, the limiter and the gripper's permit.
+After a stop the targets are the rest position, so a late command for one joint does not resume another's motion.
+
+Only a grant of a higher epoch ends a takeover on the robot. A reply that merely lacks the takeover could come from a restored ledger, so the robot's
+next boot request states it. A robot that reboots after a restore has nothing to state: the takeover is not in its journal.
+
+The `session` that tells two operators apart is kept out of the audit log and the robot's status.
+
+## What the fuzzer found
+
+- An operator's chunk has no policy state, so the policy starts again without one. That is kept, because the state describes a scene that the operator has changed.
+- Seed 40 took an arm over while it opened its fingers in the bin, and steered away with the item between them. That is the operator's act, which no rule
+  of the robot can forbid. The simulated operator now looks first.
+
+The fuzzer draws no takeover together with a restore; `TakeoverTest` covers that.

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <deque>
+
+#include "robot/session/chunk_session.h"
+
+namespace fleetbrain {
+
+// While an operator holds the robot: shows it to the operator through the ledger's leader, and
+// turns each command into a chunk. That has the epoch of the takeover, and expires with its
+// observation.
+class OperatorSession {
+ public:
+  OperatorSession(const SessionContext& context, ChunkSession& chunks)
+      : context_(context), chunks_(chunks) {}
+
+  // Call it with each BootReply and SyncReply of the current boot, after its grants.
+  void handle_takeover(RobotTime now, Epoch epoch);
+  void handle_command(RobotTime now, const proto::OperatorCommand& command);
+
+  // Returns true if a sync with an observation is due.
+  bool prepare_observation(RobotTime now);
+  // Adds the observation, if one is due.
+  void fill_sync_request(RobotTime now, proto::SyncRequest& request);
+  [[nodiscard]] RobotTime get_next_deadline() const {
+    return is_active() && is_observation_ready_ ? next_observation_time_ : RobotTime::max();
+  }
+  [[nodiscard]] bool is_active() const { return context_.leases.get_takeover_epoch() != Epoch{}; }
+
+ private:
+  Result<> publish_command(RobotTime now, ChunkHeader header,
+                           const proto::OperatorCommand& command);
+  Result<> update_targets(const proto::OperatorCommand& command);
+
+  SessionContext context_;
+  ChunkSession& chunks_;
+  RobotTime next_observation_time_;
+  bool is_observation_ready_ = true;
+  std::uint64_t scene_version_ = 0;       // Of the prepared observation.
+  std::deque<ChunkHeader> observations_;  // Those that a command can still answer, oldest first.
+  std::vector<double> targets_;
+  std::string refusal_;
+};
+
+}  // namespace fleetbrain
