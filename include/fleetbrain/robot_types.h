@@ -137,7 +137,8 @@ struct TickOutput {
   // The running chunk's outputs that have a value at this tick. Empty for kFallback, and if an
   // attempt has begun or ended since the chunk's request.
   std::span<const OutputValue> outputs{};
-  // An operator holds the arm. A running chunk is then the operator's, and `brain_id` is meaningless.
+  // An operator holds the arm. A running chunk is then the operator's, and `brain_id` is
+  // meaningless.
   bool is_taken_over = false;
 
   [[nodiscard]] std::optional<double> find_output(std::string_view name) const noexcept {

@@ -79,7 +79,8 @@ bool has_change(const proto::RobotOperation& operation) {
   return !operation.outcomes().empty() || operation.has_lease_change() ||
          operation.has_started_attempt() || operation.has_release() || operation.claims_task() ||
          operation.has_report() || !operation.model_version().empty() ||
-         !operation.labels().empty() || !operation.traced_attempts().empty() || operation.has_help_request();
+         !operation.labels().empty() || !operation.traced_attempts().empty() ||
+         operation.has_help_request();
 }
 
 // For a robot that has booted before the cluster had named pools.

@@ -56,6 +56,9 @@ TICK_CODE TickOutput TickExecutor::compute_command(RobotTime now, const JointSta
   output.pick_state = permit_gate_.get_state();
   output.task = permit_gate_.get_task();
   output.stop_cause = stop_cause_;
+  output.is_taken_over = shared_.is_taken_over.load(std::memory_order_relaxed) ||
+                         (output.source == CommandSource::kChunk &&
+                          output.epoch == shared_.takeover_epoch.load(std::memory_order_relaxed));
   return output;
 }
 

@@ -169,6 +169,7 @@ RecordedMessage MessageBuffer::encode_tick(const TickSlot& slot) {
     position += slot.block_sizes[index];
   }
   tick.set_source(static_cast<RecordedTick::Source>(output.source));
+  tick.set_is_taken_over(output.is_taken_over);
   tick.set_epoch(output.epoch.value);
   tick.set_sequence(output.sequence.value);
   tick.set_brain_id(output.brain_id.value);

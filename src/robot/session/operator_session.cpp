@@ -19,6 +19,7 @@ void OperatorSession::handle_takeover(RobotTime now, Epoch epoch) {
   const bool is_new = context_.leases.start_takeover(epoch);
   context_.shared.is_taken_over.store(is_active(), std::memory_order_relaxed);
   if (is_new) {
+    context_.shared.takeover_epoch.store(epoch, std::memory_order_relaxed);
     // The previous owner's chunks end at once, and the arm brakes.
     context_.shared.scene_version.fetch_add(1, std::memory_order_acq_rel);
     observations_.clear();

@@ -53,7 +53,8 @@ constexpr auto kTypeNames = std::to_array<std::string_view>({"power_on",
                                                              "frame",
                                                              "picture",
                                                              "trace_read",
-                                                             "rollout", "takeover"});
+                                                             "rollout",
+                                                             "takeover"});
 static_assert(kTypeNames.size() == std::variant_size_v<Event>);
 
 // Writes kFailedGrasp as "failed_grasp".
