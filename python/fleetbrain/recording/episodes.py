@@ -68,6 +68,9 @@ class Episode:
         if len(event_times_ns) != 2:
             raise RecordingError("the recording lacks the start or the end of its attempt")
         self.start_time_ns, self.end_time_ns = event_times_ns
+        self.was_taken_over = any(
+            tick.body.is_taken_over for tick in self.ticks
+            if self.start_time_ns <= tick.time_ns <= self.end_time_ns)
 
     def is_own_attempt(self, message: Any) -> bool:
         return bool(message.task_id == self.metadata["task_id"].encode()

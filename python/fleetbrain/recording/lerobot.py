@@ -56,6 +56,10 @@ def export_dataset(arguments: argparse.Namespace, directory: Path) -> str:
             if metadata["trigger"] == "pick" and metadata.get("outcome") not in arguments.outcomes:
                 continue
             episode = Episode(path)
+            if episode.was_taken_over:
+                print(f"warning: {path} is skipped, because it has no images of its takeover",
+                      file=sys.stderr)
+                continue
             writer = writer or DatasetWriter(directory, arguments.format, arguments.fps,
                                              episode.joint_names)
             if episode.joint_names != writer.joint_names:

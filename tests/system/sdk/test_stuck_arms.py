@@ -5,6 +5,7 @@ import shlex
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -12,7 +13,8 @@ import pytest
 from arm_driver import start_runtime
 from browser import open_site, read_json, wait_for_text
 from fleetbrain.client import ApiError, Client, Observation, Takeover
-from fleetbrain.robot import PickState, SessionState
+from fleetbrain.recording.episodes import Episode
+from fleetbrain.robot import PickState, RecordingOptions, SessionState
 from local_cluster import LocalCluster, read_example, wait_until
 from toy_arm import BIN_POSITION, ToyArm, compute_tool_position
 
@@ -102,8 +104,9 @@ def test_takeover_example(cluster: LocalCluster, capsys: pytest.CaptureFixture[s
         ("robot.take_over", "jammed", '{"force":false}'), ("robot.end_takeover", None, "{}")]
 
 
-def test_operator_picks_with_a_permit(browser: Any, cluster: LocalCluster) -> None:
-    with run_arm(cluster) as arm, create_client(cluster) as client:
+def test_operator_picks_with_a_permit(browser: Any, cluster: LocalCluster, tmp_path: Path) -> None:
+    recording = RecordingOptions(tmp_path / "recordings", records_picks=True)
+    with run_arm(cluster, recording=recording) as arm, create_client(cluster) as client:
         arm.is_stuck = True
         item_pose = {"base_x": 0.3, "base_y": 0, "waist": 0, "shoulder": 1, "elbow": -2}
         client.submit_task("a", payload={
@@ -131,6 +134,9 @@ def test_operator_picks_with_a_permit(browser: Any, cluster: LocalCluster) -> No
         takeover.release()
         wait_until(lambda: client.get_task("b").state == "picked")
         assert [pick.task_id for pick in client.read_picks().picks] == ["a", "b"]
+    episodes = [Episode(path) for path in (tmp_path / "recordings").glob("*-pick.mcap")]
+    assert {episode.metadata["task_id"]: episode.was_taken_over
+            for episode in episodes} == {"a": True, "b": False}
 
 
 def test_takeover_outlasts_its_operator_a_reboot_and_the_leader(cluster: LocalCluster) -> None:
