@@ -174,6 +174,7 @@ def create_end_to_end_jobs() -> Iterator[Job]:
             ("packages", "scripts/test_installation.sh packages"),
             ("python", "scripts/test_python_package.sh"),
             ("kubernetes", "scripts/test_kubernetes.sh"),
+            ("recording", "scripts/test_recording_readers.sh"),
             ("physics", "examples/physics_arm/run.sh; printf t1+++++-----r | "
                         "examples/physics_arm/python.sh examples/physics_arm/take_over.py")):
         yield Job(stage, create_shell_command(command), [BUILD], has_own_cores=True, core_count=6)

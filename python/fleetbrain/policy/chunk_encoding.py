@@ -44,7 +44,9 @@ class ChunkEncoder:
         self.joint_indices = {joint.name: index for index, joint in enumerate(joints)}
         self.accepts_attachments = accepts_attachments
 
-    def convert_chunk(self, chunk: Chunk) -> EncodedChunk:
+    def convert_chunk(self, chunk: Chunk | None) -> EncodedChunk:
+        if chunk is None:
+            return EncodedChunk(None, b"", "the policy returned None")
         if not isinstance(chunk, Chunk):
             raise TypeError(f"the policy returned {type(chunk).__name__}, expected Chunk or None")
         if not MIN_STEP_S <= chunk.step_s <= MAX_STEP_S:

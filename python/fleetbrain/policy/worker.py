@@ -102,8 +102,7 @@ class Worker:
         try:
             if self.caches:
                 self.caches.check_size(batch_index)
-            return (EncodedChunk(None, b"", "the policy returned None") if chunk is None
-                    else self.encoder.convert_chunk(chunk))
+            return self.encoder.convert_chunk(chunk)
         except Exception as error:
             return encode_error(error, has_raised=False)
 
@@ -113,8 +112,7 @@ class Worker:
         for index, chunk in enumerate(chunks):
             if self.caches:
                 self.caches.check_size(index)
-            if chunk is not None:
-                self.encoder.convert_chunk(chunk)
+            self.encoder.convert_chunk(chunk)
         if self.has_example_chunk and chunks[0] is None:
             raise ValueError("the policy returned None for the example, which it accepted before")
         self.has_example_chunk = chunks[0] is not None

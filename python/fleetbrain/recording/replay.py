@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from fleetbrain.policy import Batch, Chunk, Joint, Observation, PolicyFunction, protocol
 from fleetbrain.policy.attachments import convert_outputs
 from fleetbrain.policy.caches import CacheStore, RefreshFunction
-from fleetbrain.policy.chunk_encoding import ChunkEncoder, EncodedChunk
+from fleetbrain.policy.chunk_encoding import ChunkEncoder
 from fleetbrain.policy.worker import decode_joint
 from fleetbrain.recording.mcap import RecordingError
 from fleetbrain.recording.messages import FilePath, Message, read_messages
@@ -118,8 +118,7 @@ def exchange_messages(connection: protocol.Connection, path: FilePath,
             continue
         batch_request = protocol.BatchRequest(connection)
         [chunk] = compute_chunks(batch_request.decode_batch(range(1), joints))
-        connection.send_chunks(
-            [EncodedChunk(None, b"") if chunk is None else encoder.convert_chunk(chunk)])
+        connection.send_chunks([encoder.convert_chunk(chunk)])
         [size] = SIZE_PREFIX.unpack(connection.receive_bytes(SIZE_PREFIX.size).tobytes())
         reply = entry.chunk.FromString(connection.receive_bytes(size).tobytes())
         yield (Exchange(entry.chunk.sequence, entry.time_ns,
