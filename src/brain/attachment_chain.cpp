@@ -6,8 +6,6 @@ namespace fleetbrain {
 
 bool AttachmentChain::resolve_state(const RequestContext& request, PlanSequence parent_sequence,
                                     PolicyInput& input) {
-  std::erase_if(entries_,
-                [&](const Entry& entry) { return entry.sequence < request.plan_sequence; });
   const bool is_parent_in_flight = parent_sequence != request.plan_sequence;
   if (!is_parent_in_flight && request.state_source == StateSource::kRequest) {
     return true;
@@ -24,6 +22,9 @@ bool AttachmentChain::resolve_state(const RequestContext& request, PlanSequence 
 }
 
 void AttachmentChain::record_chunk(const RequestContext& request, const PolicyChunk& chunk) {
+  // Not in resolve_state: the next computation can start before the previous chunk is sent.
+  std::erase_if(entries_,
+                [&](const Entry& entry) { return entry.sequence < request.plan_sequence; });
   if (chunk.outputs.empty() && chunk.state.empty()) {
     return;
   }

@@ -130,5 +130,15 @@ TEST_F(AttachmentChainTest, InvalidAttachmentRefusesOnlyItsRobot) {
   EXPECT_EQ(other_robot.chunk_count, cases.size());
 }
 
+TEST(AttachmentOrderTest, ChunkKeepsItsAttachmentsWhenALaterBootsComputationStarts) {
+  AttachmentChain chain;
+  chain.record_chunk({.sequence = PlanSequence{5}}, {{}, {}, "a"});
+  PolicyInput input;
+  ASSERT_TRUE(chain.resolve_state({.plan_sequence = PlanSequence{9}}, PlanSequence{9}, input));
+  proto::Chunk message;
+  chain.encode_attachments(PlanSequence{5}, message);
+  EXPECT_EQ(message.policy_state().data(), "a");
+}
+
 }  // namespace
 }  // namespace fleetbrain

@@ -58,3 +58,10 @@ uses the first. Neither example has met its real server. Their stand-ins run the
 A fifth of the seeds give the simulated policy a state that names its robot, attempt and sequence. Its outputs say what it was given, and
 the arm checks them at each tick. The planted bugs `state_lost_in_failover` and `outputs_reach_next_attempt` are caught at seed 5.
 The first 3,000 seeds had six findings, all of the check: a sequence gap across a new boot count does not fit a float32 exactly.
+
+Later seeds found two faults of the product:
+
+| Find | Cause | Rule |
+|---|---|---|
+| An arm with a 3 kB state stayed in fallback for 70 s after a failover | Each request repeated the state, 60 kB/s in all, behind a policer of 25 kB/s. Link control shrinks only the observation | Unanswered requests that are mostly a large state back off, up to 250 ms. On that scenario 6 of 20 seeds broke P4 before, and none does now. A narrower policer can still block a state |
+| A chunk arrived without its outputs and state | A cloned robot's next computation started before the chunk was sent, and erased its entry | Entries are erased only when the next chunk is recorded |

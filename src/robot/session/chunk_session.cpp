@@ -168,6 +168,10 @@ Result<> ChunkSession::send_request(RobotTime now) {
   }
   is_request_fragmented_ = static_cast<std::size_t>(message.GetCachedSize()) >=
                            kMinMtuPacketBytes - kPacketOverheadBytes;
+  if (const Duration gap = publisher_.get_policy_state().record_request(request, get_period());
+      gap > 0ns) {
+    cycle_.suspend_until(now + gap);
+  }
   ++context_.counters.request_count;
   timing_.record_request();
   deliveries_.record_request(now);

@@ -1,11 +1,14 @@
 #include "robot/session/policy_state_store.h"
 
+#include "protocol/recovery_limit.h"
 #include "protocol/refusal.h"
+#include "support/common/datagram.h"
 
 namespace fleetbrain {
 
 void PolicyStateStore::handle_accepted_chunk(const ChunkHeader& header,
                                              const proto::Chunk& message) {
+  unanswered_count_ = 0;
   if (!message.has_policy_state()) {
     state_.reset();
     return;
@@ -17,6 +20,7 @@ void PolicyStateStore::handle_accepted_chunk(const ChunkHeader& header,
 }
 
 void PolicyStateStore::handle_go_local(RobotTime now, const proto::GoLocal& message) {
+  unanswered_count_ = 0;
   if (message.needs_policy_state()) {
     sender_lease_ = {};
   }
@@ -43,6 +47,15 @@ void PolicyStateStore::encode_state(const ChunkHeader& header, proto::ChunkReque
   } else if (state_) {
     *request.mutable_policy_state() = *state_;
   }
+}
+
+Duration PolicyStateStore::record_request(const proto::ChunkRequest& request, Duration period) {
+  const std::size_t state_bytes = request.policy_state().data().size();
+  if (state_bytes < kMinMtuPacketBytes ||
+      2 * state_bytes < static_cast<std::size_t>(request.GetCachedSize())) {
+    return 0ns;
+  }
+  return std::min<Duration>(period * unanswered_count_++, kMaxRecoveryStep);
 }
 
 }  // namespace fleetbrain

@@ -12,6 +12,10 @@ class PolicyStateStore {
   void handle_go_local(RobotTime now, const proto::GoLocal& message);
   // Discards the state if the request of `header` belongs to another attempt.
   void encode_state(const ChunkHeader& header, proto::ChunkRequest& request);
+  // Call it for each request that is sent. Returns how long the next one must wait without a reply.
+  // Link control cannot shrink a state, so its repetitions could keep a narrow uplink full for
+  // good.
+  Duration record_request(const proto::ChunkRequest& request, Duration period);
 
  private:
   void discard_state();
@@ -19,8 +23,9 @@ class PolicyStateStore {
   // Absent if the chunk had none. Empty once it is discarded, which a brain with a copy must learn.
   std::optional<proto::PolicyState> state_;
   AttemptNumber attempt_;
-  RobotTime expiry_time_;  // Of the chunk.
-  Lease sender_lease_;     // Its brain has a copy of state_. Empty if no brain has.
+  int unanswered_count_ = 0;  // Of the requests that are mostly a large state.
+  RobotTime expiry_time_;     // Of the chunk.
+  Lease sender_lease_;        // Its brain has a copy of state_. Empty if no brain has.
 };
 
 }  // namespace fleetbrain

@@ -182,6 +182,24 @@ TEST_F(AttachmentTest, LargestStateIsSentOnlyToANewOwner) {
   EXPECT_EQ(cluster.count_fallback_ticks(start_time), 0);
 }
 
+TEST_F(AttachmentTest, UnansweredRequestsWithALargeStateBackOff) {
+  state_padding.resize(3000);
+  cluster.run_for(1s);
+  bool is_refused = false;
+  modify_reply = [&](proto::DownlinkMessage& reply) {
+    refuse_request(reply, proto::GoLocal::REASON_DEADLINE);
+    reply.mutable_go_local()->set_needs_policy_state(true);
+    if (std::exchange(is_refused, true)) {
+      reply.mutable_go_local()->set_sequence(0);  // As if the request were lost.
+    }
+  };
+  cluster.run_for(2s);
+  const RobotTime start = cluster.get_time();
+  cluster.run_for(2s);
+  EXPECT_THAT(cluster.find_messages(kRequestCase, start).size(),
+              testing::AllOf(testing::Ge(2), testing::Le(8)));
+}
+
 TEST_F(AttachmentTest, OwnerThatLacksTheStateGetsThatOfTheLastAcceptedChunk) {
   send_last_chunk([](auto& /*chunk*/) {});
   modify_reply = [](auto& reply) { reply.mutable_chunk()->set_start_delay_ns(0); };
