@@ -5,6 +5,7 @@
 #include <numeric>
 #include <utility>
 
+#include "protocol/recovery_limit.h"
 #include "support/common/check.h"
 
 namespace fleetbrain {
@@ -158,11 +159,15 @@ bool WorkerPool::blocks_request(const RequestContext& request) const {
   if (batch->find_request(request.robot_key)->scene_version != request.scene_version) {
     return request.arrival_time > batch->late_time && !batch->is_overdue();
   }
+  // At a long horizon, the trial must show a stall while P4's limit still allows a failover.
+  const BrainTime recovery_deadline =
+      batch->start_time +
+      std::max(kRecoveryTimeLimit - 2 * kMaxRecoveryStep, 3 * batch->hang_timeout);
   // Decided by arrival_time, because the robot of a request that has waited may have another owner.
   return !batch->is_overdue() || request.arrival_time < batch->start_time + batch->hang_timeout ||
          request.arrival_time + nominal_period_ + cost_model_.predict_likely_time(1) +
                  scale_duration(horizon_, kHangFractionOfHorizon) <
-             request.get_coverage_deadline();
+             std::min(request.get_coverage_deadline(), recovery_deadline);
 }
 
 const WorkerBatch* WorkerPool::detect_overdue_batch(BrainTime now) {

@@ -20,6 +20,8 @@ constexpr Duration kMinRoundInterval = 10ms;
 constexpr Duration kMaxInitialRoundInterval = 30ms;
 constexpr Duration kMaxRoundInterval = 100ms;
 constexpr double kBackoffFraction = 0.1;
+// More would hardly shorten the detection on a long route, and can exhaust a policer.
+constexpr int kMaxRoundsInFlight = 8;
 // The least load that a robot reports for a failing owner. An overloaded standby still declines.
 constexpr float kFailingOwnerLoad = 1.5;
 // A robot leaves a slow owner for a standby with at most this fraction of its hold time.
@@ -118,7 +120,9 @@ Duration FailoverDetector::get_round_interval() const {
   const Duration initial_interval = std::clamp(
       std::min<Duration>(spare_time / 2 / get_failure_threshold(),
                          is_confirming_failure ? timing_.round_trip / 4 : Duration::max()),
-      kMinRoundInterval, kMaxInitialRoundInterval);
+      std::clamp(timing_.min_round_trip / kMaxRoundsInFlight, kMinRoundInterval,
+                 kMaxInitialRoundInterval),
+      kMaxInitialRoundInterval);
   return std::clamp(scale_duration(round_time_ - progress_time_, kBackoffFraction),
                     initial_interval, kMaxRoundInterval);
 }

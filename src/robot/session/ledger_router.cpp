@@ -92,6 +92,13 @@ void LedgerRouter::set_remote_seed(const proto::Grant& address) {
 void LedgerRouter::send_probe(RobotTime now, const Endpoint& endpoint) {
   proto::UplinkMessage message;
   message.mutable_probe();  // The id 0 belongs to no round of the FailoverDetector.
+  // On a long route, this measurement lets the first request follow the boot at once. Large ones
+  // wait for a newer probe, because they could meet the queue of a power-on.
+  if (const LinkController& link = context_.message_sender.get_link();
+      !context_.leases.get_active_grant() && !link.get_path().get_round_trips().has_sample() &&
+      link.get_observation_budget(Activity::kActive) <= kLargeRequestBytes) {
+    message.mutable_probe()->set_send_time_ns(to_nanoseconds(now));
+  }
   context_.message_sender.send_message(now, endpoint, message, SeedSelector::kMinProbeInterval);
 }
 

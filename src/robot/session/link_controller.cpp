@@ -132,6 +132,9 @@ void LinkController::record_request(RobotTime now, const Endpoint& destination,
     change_level(kLevelStep);
     recovery_progress_ = kStoppedRecovery;
     has_collapsed_ = true;
+  } else if (get_path().get_consecutive_loss_count() > 1 && get_path().is_request_fragmented()) {
+    // A policer drops smaller requests too, but those cannot collapse a cell.
+    change_level(std::clamp(demand_.get_min_size_level() - level_, 0.0, kLevelStep));
   }
   if (get_path().get_consecutive_loss_count() > 0) {
     window_level_ = level_;
@@ -390,6 +393,11 @@ RobotTime LinkController::get_earliest_request_time(Activity activity) const {
   if (probe_time_ && may_collapse() && get_path().is_request_fragmented() &&
       get_path().is_reply_awaited()) {
     time = std::max(time, *probe_time_ + 2 * kMaxProbeInterval);
+  }
+  // Parity and resends can keep a policer's bucket empty, however small the observation is.
+  if (get_path().get_consecutive_loss_count() > 2 && get_path().is_request_fragmented()) {
+    time = std::max(time, get_path().get_request_time() +
+                              std::min(2 * demand_.get_nominal_period(), kMaxRecoveryStep));
   }
   if (get_path().is_brain_at_packet_limit()) {
     time = std::max(time, get_path().get_request_time() + get_packet_limit_gap());

@@ -123,8 +123,12 @@ bool SessionTiming::is_overtaken(RobotTime now, RobotTime send_time) const {
   return send_time < probe_time_ && send_time < now - get_round_trip() - kMaxRecoveryStep / 2;
 }
 
+// At a long horizon, P4's limit ends before the coverage does.
 bool SessionTiming::is_stall_critical(RobotTime now, const proto::ProbeReply& reply) const {
-  return reply.is_stalled() && now + get_turnaround() / 2 >= get_failover_deadline();
+  const RobotTime recovery_deadline = publisher_.get_newest_header().observation_time +
+                                      std::max(kMaxFailoverTime, 3 * get_turnaround());
+  return reply.is_stalled() &&
+         now + get_turnaround() / 2 >= std::min(get_failover_deadline(), recovery_deadline);
 }
 
 FailoverDetector::Timing SessionTiming::get_detector_timing() const {

@@ -320,6 +320,15 @@ TEST(LinkControllerTest, LostLargeRequestsShedAnIdleRobotAndSpreadTheFragments) 
   EXPECT_EQ(link.controller.get_pacing_time(kNominalBytes), 0ns);
 }
 
+TEST(LinkControllerTest, LostRequestsOfAFewPacketsShrinkAndSlowDownButShedNoRobot) {
+  ScriptedLink link(3000, 2000);
+  link.lose_requests(20);
+  EXPECT_EQ(link.controller.get_observation_budget(kActive), 2000);
+  EXPECT_EQ(link.controller.get_min_period(kActive), 0ms);
+  link.send_request();
+  EXPECT_GE(link.controller.get_earliest_request_time(kActive), link.now + 200ms);
+}
+
 TEST(LinkControllerTest, RequestsThatWaitInTheOwnerAreNoLosses) {
   ScriptedLink link;
   for (int index = 0; index < 10; ++index) {
