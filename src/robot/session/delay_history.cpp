@@ -8,6 +8,9 @@ namespace {
 
 constexpr Duration kSmoothingTime = 400ms;
 constexpr double kEnvelopeDecayFactor = 0.7;
+constexpr Duration kNoiseFloorTime = 3s;
+// A cell that is full at the minimum demand must not pass for a noisy path.
+constexpr Duration kMaxNoiseFloor = 4ms;
 
 double compute_smoothing_weight(Duration elapsed, Duration time_constant) {
   return to_seconds(elapsed) / to_seconds(elapsed + time_constant);
@@ -30,11 +33,19 @@ Duration DelayHistory::limit_rise(Duration delay, Duration max_rise) {
 }
 
 void DelayHistory::add_sample(Duration elapsed, Duration delay, Duration jitter) {
+  if ((sampled_time_ += elapsed) < kNoiseFloorTime) {
+    initial_sum_ += delay;
+    ++initial_count_;
+  }
   mean_ += scale_duration(delay - mean_, compute_weight(elapsed));
   long_term_mean_ +=
       scale_duration(delay - long_term_mean_, compute_smoothing_weight(elapsed, kMemoryTime / 2));
   peak_ = std::max(delay - 3 * jitter,
                    scale_duration(peak_, 1 - compute_smoothing_weight(elapsed, kMemoryTime)));
+}
+
+Duration DelayHistory::get_noise_floor() const {
+  return std::clamp(initial_sum_ / std::max(initial_count_, 1), 0ns, kMaxNoiseFloor);
 }
 
 }  // namespace fleetbrain

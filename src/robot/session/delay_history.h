@@ -25,6 +25,9 @@ class DelayHistory {
   [[nodiscard]] Duration get_standing() const { return standing_; }
   [[nodiscard]] Duration get_mean() const { return mean_; }
   [[nodiscard]] Duration get_long_term_mean() const { return long_term_mean_; }
+  // The mean of the first samples, which a robot takes near its minimum demand. Sending less does
+  // not remove that delay.
+  [[nodiscard]] Duration get_noise_floor() const;
   // Without the part that jitter explains.
   [[nodiscard]] Duration get_peak() const { return peak_; }
 
@@ -35,6 +38,9 @@ class DelayHistory {
   Duration long_term_mean_{};
   Duration peak_{};
   Duration envelope_{};
+  Duration sampled_time_{};
+  Duration initial_sum_{};
+  int initial_count_ = 0;
 };
 
 }  // namespace fleetbrain

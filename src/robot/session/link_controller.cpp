@@ -277,7 +277,9 @@ double LinkController::update_recovery(Duration elapsed, Duration target) {
   const Duration delay =
       delays_.get_mean() - std::max(get_path().get_jitter() - 2 * kTargetDelay, 0ns);
   const double excess = get_path().has_jitter()
-                            ? std::max(divide_durations(delay, target) - kFaintDelayFraction, 0.0)
+                            ? std::max(divide_durations(delay - delays_.get_noise_floor(), target) -
+                                           kFaintDelayFraction,
+                                       0.0)
                             : 0;
   recovery_progress_ = std::clamp(recovery_progress_ + divide_durations(elapsed, kMemoryTime) -
                                       kRecoveryDecayRate * excess * to_seconds(elapsed),

@@ -238,6 +238,14 @@ TEST(LinkControllerTest, SinglePausesOfAHostDoNotDelayTheFullSize) {
   }
 }
 
+TEST(LinkControllerTest, DelayThatTheMinimumDemandAlsoHasDoesNotDelayTheFullSize) {
+  ScriptedLink link(20'000, 5000, /*exchange_count=*/0);
+  for (int index = 0; index < 130; ++index) {
+    link.run_exchanges(1, index % 2 == 0 ? 0ms : 4ms);
+  }
+  EXPECT_EQ(link.controller.get_observation_budget(kActive), 20'000);
+}
+
 TEST(LinkControllerTest, TheOwnersClockAndHoldTimeAreNoCongestion) {
   ScriptedLink link;
   for (int index = 0; index < 3000; ++index) {
