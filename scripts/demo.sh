@@ -11,5 +11,6 @@ if (($# > 1)) || [[ ${1:---keep-running} != --keep-running ]]; then
 fi
 
 scripts/build.sh
-echo "Starting 6 brains, 2 site ledgers and 90 simulated arms. Ctrl-C stops them all."
+echo "Starting 3 edge brains, 2 cloud brains, 2 site ledgers and 90 simulated arms with cameras."
+echo "A third cloud brain joins later. Ctrl-C stops them all."
 exec build/release/bin/fleetsim run scenarios/demo.toml --output out/demo --progress "$@"

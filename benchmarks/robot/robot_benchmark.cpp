@@ -1,6 +1,6 @@
 // Times RobotRuntime::compute_command while the toy arm runs a live cluster's chunks, and measures
 // the runtime's CPU and memory. run.py starts the cluster.
-// Usage: robot_benchmark CREDENTIALS JOURNAL SECONDS OBSERVATION_BYTES
+// Usage: robot_benchmark CREDENTIALS JOURNAL SECONDS OBSERVATION_BYTES [RECORDING_DIRECTORY]
 
 #include <algorithm>
 #include <array>
@@ -150,8 +150,10 @@ int run_benchmark(char** arguments) {
   const RobotOptions options{.joints = toy_arm::get_joints()};
   const std::size_t paced_tick_count = from_seconds(std::stod(arguments[3])) / options.tick_period;
   const auto runtime = RobotRuntime::start_runtime(
-      options,
-      {arguments[1], arguments[2], std::bind_front(capture_scene, std::stoul(arguments[4]))});
+      options, {.credentials_path = arguments[1],
+                .journal_path = arguments[2],
+                .capture_observation = std::bind_front(capture_scene, std::stoul(arguments[4])),
+                .recording = {.directory = arguments[5] != nullptr ? arguments[5] : ""}});
   if (!runtime) {
     std::fprintf(stderr, "%s\n", runtime.error().message.c_str());
     return 2;
@@ -180,8 +182,11 @@ int run_benchmark(char** arguments) {
 }  // namespace fleetbrain
 
 int main(int argc, char** argv) {
-  if (argc != 5) {
-    std::fputs("usage: robot_benchmark CREDENTIALS JOURNAL SECONDS OBSERVATION_BYTES\n", stderr);
+  if (argc != 5 && argc != 6) {
+    std::fputs(
+        "usage: robot_benchmark CREDENTIALS JOURNAL SECONDS OBSERVATION_BYTES "
+        "[RECORDING_DIRECTORY]\n",
+        stderr);
     return 2;
   }
   return fleetbrain::run_benchmark(argv);

@@ -1,5 +1,8 @@
 #!/usr/bin/python3
-"""Runs robot_benchmark against a local cluster. Usage: run.py [SECONDS [OBSERVATION_BYTES...]]"""
+"""Runs robot_benchmark against a local cluster, without and with recording.
+
+Usage: run.py [SECONDS [OBSERVATION_BYTES...]]
+"""
 
 import subprocess
 import sys
@@ -20,9 +23,12 @@ def main() -> None:
             cluster.start_brains()
             cluster.run_command("robot", "enroll", "north", 0, "--output-directory", directory)
             for observation_bytes in sys.argv[2:] or ["256", "65536"]:
-                print(f"{observation_bytes}-byte observations", flush=True)
-                subprocess.run([BINARY_DIRECTORY / "robot_benchmark", f"{directory}/north-0.toml",
-                                f"{directory}/journal", seconds, observation_bytes], check=True)
+                for recording_directory in ("", f"{directory}/recordings"):
+                    print(f"{observation_bytes}-byte observations, "
+                          f"recording {'on' if recording_directory else 'off'}", flush=True)
+                    subprocess.run([BINARY_DIRECTORY / "robot_benchmark",
+                                    f"{directory}/north-0.toml", f"{directory}/journal", seconds,
+                                    observation_bytes, recording_directory], check=True)
         finally:
             cluster.stop_brains()
 
