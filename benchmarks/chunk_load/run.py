@@ -132,6 +132,8 @@ def measure_brain(cluster: LocalCluster, arguments: argparse.Namespace) -> dict[
     for time_s in (start_s, end_s):
         time.sleep(max(0, time_s - read_clock()))
         samples.append(read_thread_times(cluster.processes[SERVING_BRAIN_ID].pid))
+    metrics = cluster.send_request("GET", "/metrics", brain_id=SERVING_BRAIN_ID).text
+    capacity_hz = float(re.findall(r"(?m)^fleetbrain_capacity_hertz (\S+)", metrics)[0])
     generators.wait_for_tables()
     if arguments.trace:
         for time_s in np.arange(start_s - arguments.warm_up_s, end_s - 0.4, 0.5):
@@ -140,6 +142,7 @@ def measure_brain(cluster: LocalCluster, arguments: argparse.Namespace) -> dict[
     thread_us = {name: nanoseconds / 1e3 / chunk_hz / arguments.duration_s
                  for name, nanoseconds in (samples[1] - samples[0]).most_common()}
     report: dict[str, Any] = {
+        "capacity_hz": round(capacity_hz),
         "brain_us_per_chunk": round(sum(thread_us.values()), 1),
         "thread_us_per_chunk": {name: round(value, 1) for name, value in thread_us.items()
                                 if value >= 0.1},

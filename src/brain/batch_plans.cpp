@@ -19,12 +19,15 @@ void BatchPlans::add_request(RobotEntry& robot, const RequestContext& request,
   jobs_.push_back({&robot, request, splice_delay});
 }
 
-void BatchPlans::finish_batch(std::vector<std::optional<ChunkStamp>>& stamps) {
+void BatchPlans::finish_batch(std::span<const RequestContext> requests,
+                              std::vector<std::optional<ChunkStamp>>& stamps) {
   stamps.clear();
   for (const Job& job : jobs_) {
     prefetch_object(*job.robot);
   }
   for (Job& job : jobs_) {
+    const std::lock_guard lock(job.robot->plan_mutex);
+    job.robot->plan.update_sent_request(requests[stamps.size()]);
     --job.robot->batch_count;
     stamps.push_back(std::move(job.stamp));
   }

@@ -21,8 +21,9 @@ class BatchPlans {
   // entry until finish_batch.
   void start_batch(Joints joints) { joints_ = std::move(joints); }
   void add_request(RobotEntry& robot, const RequestContext& request, Duration splice_delay);
-  // Moves out the result of stamp_chunks for each request.
-  void finish_batch(std::vector<std::optional<ChunkStamp>>& stamps);
+  // Moves out the result of stamp_chunks for each of `requests`, which now have the batch's times.
+  void finish_batch(std::span<const RequestContext> requests,
+                    std::vector<std::optional<ChunkStamp>>& stamps);
 
   // See PlanChain::fill_input. Each input is filled once.
   void fill_input(std::size_t index, PolicyInput& input);

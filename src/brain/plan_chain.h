@@ -68,6 +68,12 @@ class PlanChain {
   [[nodiscard]] PlanSequence get_parent_sequence() const { return links_.back().sequence; }
   // Of the newest chunk that stamp_chunk has returned, valid or not.
   [[nodiscard]] PlanSequence get_sent_sequence() const { return sent_sequence_; }
+  // Replaces the request of the newest chunk, if that answers it.
+  void update_sent_request(const RequestContext& request) {
+    if (sent_.request.sequence == request.sequence) {
+      sent_.request = request;
+    }
+  }
   void prefetch_buffers() const {
     prefetch_elements(links_);
     prefetch_elements(plan_.get_times());

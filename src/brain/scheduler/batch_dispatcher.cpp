@@ -53,7 +53,6 @@ void BatchDispatcher::handle_batch_completion(BrainTime now, std::size_t worker_
   for (std::size_t index = 0; chunks && index < has_valid_chunk_.size(); ++index) {
     has_valid_chunk_[index] = plans.is_valid_chunk(*chunks, index);
   }
-  plans.finish_batch(stamps_);
   BatchOutcome outcome = BatchOutcome::kComputed;
   if (!chunks) {
     outcome = BatchOutcome::kFailed;
@@ -69,6 +68,7 @@ void BatchDispatcher::handle_batch_completion(BrainTime now, std::size_t worker_
                 .refresh_time
           : 0ns);
   state_.timings.record_batch_end(now, worker_index, batch.request_contexts);
+  plans.finish_batch(batch.request_contexts, stamps_);
   defers_suspects_ |=
       batch.is_trial() && (std::ranges::any_of(faults, &InputFault::has_raised) ||
                            state_.isolation.awaits_clearance(batch.request_contexts[0].robot_key));
