@@ -1,12 +1,12 @@
 #include "load_arm.h"
 
 #include <fmt/format.h>
-#include <sys/socket.h>
 
 #include "policy/simulated/toy_planner.h"
 #include "policy/simulated/toy_scene.h"
 #include "protocol/sync_delays.h"
 #include "support/common/bytes.h"
+#include "support/common/prefetch.h"
 
 namespace fleetbrain {
 namespace {
@@ -23,11 +23,10 @@ constexpr double kPositionTolerance = 1e-4;
 
 }  // namespace
 
-LoadArm::LoadArm(LoadGroup& group, RobotId robot_id, FileDescriptor socket, RobotTime boot_time,
-                 RobotTime start_time, RobotTime end_time)
+LoadArm::LoadArm(LoadGroup& group, RobotId robot_id, RobotTime boot_time, RobotTime start_time,
+                 RobotTime end_time)
     : group_(group),
       identity_{group.config.sites.at(0).id, robot_id},
-      socket_(std::move(socket)),
       channel_(ChannelRole::kRobot, identity_, derive_robot_key(group.cluster_secret, identity_),
                group.secure_random, *this),
       period_(from_seconds(1 / group.config.control.rate_hz)),
@@ -63,7 +62,7 @@ void LoadArm::handle_timeout(RobotTime now) {
 }
 
 void LoadArm::send_datagram(const Endpoint& /*destination*/, std::string_view packet) {
-  send(socket_.get(), packet.data(), packet.size(), 0);
+  group_.socket.send_packet(identity_.robot_id, packet);
 }
 
 void LoadArm::send_ledger_call(RobotTime now) {
@@ -161,13 +160,18 @@ void LoadArm::send_probe(RobotTime now) {
   probe_time_ = now + kProbeInterval;
 }
 
-void LoadArm::receive_packet(RobotTime now) {
-  PacketBuffer buffer;
-  const ssize_t size = recv(socket_.get(), buffer.data(), buffer.size(), 0);
+void LoadArm::prefetch_buffers() const {
+  channel_.prefetch_state();
+  prefetch_elements(plan_.get_times());
+  prefetch_elements(plan_.get_knots().positions);
+  prefetch_elements(plan_.get_knots().velocities);
+  prefetch_elements(grant_.mac());
+}
+
+void LoadArm::receive_packet(RobotTime now, std::string_view packet) {
   proto::DownlinkMessage& message = group_.downlink;
-  if (size <= 0 || channel_.receive_packet(now.time_since_epoch(), group_.brain,
-                                           {buffer.data(), static_cast<std::size_t>(size)},
-                                           message) != Channel::ReceiveStatus::kComplete) {
+  if (channel_.receive_packet(now.time_since_epoch(), group_.brain, packet, message) !=
+      Channel::ReceiveStatus::kComplete) {
     return;
   }
   if (message.has_chunk()) {

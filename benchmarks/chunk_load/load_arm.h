@@ -4,13 +4,13 @@
 #include <random>
 
 #include "config/cluster_config.h"
+#include "fleet_socket.h"
 #include "fleetbrain/policy.h"
 #include "motion/motion_plan.h"
 #include "policy/simulated/toy_arm.h"
 #include "proto/robot_packet.pb.h"
 #include "protocol/channel.h"
 #include "protocol/conversion.h"
-#include "support/common/file.h"
 
 namespace fleetbrain {
 
@@ -28,6 +28,7 @@ struct LoadGroup {
   const ClusterConfig& config;
   SecretKey cluster_secret;
   Endpoint brain;
+  FleetSocket& socket;
   std::uint32_t copy_count = 0;  // Of each request and chunk, beyond the first.
   Tensor padding;                // It brings an observation to its size.
   std::uint64_t joint_fingerprint = compute_joint_fingerprint(toy_arm::get_joints());
@@ -43,16 +44,18 @@ struct LoadGroup {
   JointSample state{toy_arm::kJointCount};
 };
 
-// A toy arm without ticks, with a socket of its own. It boots, syncs every second, follows the
+// A toy arm without ticks. It boots, syncs every second, follows the
 // brain's schedule and probes while a reply is overdue. It checks that each chunk continues its
 // motion, and equals what the simulated policy plans for the scene of that request.
 class LoadArm final : private DatagramSink {
  public:
-  // It sends requests from `start_time` to `end_time`. `socket` is connected to the brain.
-  LoadArm(LoadGroup& group, RobotId robot_id, FileDescriptor socket, RobotTime boot_time,
-          RobotTime start_time, RobotTime end_time);
+  // It sends requests from `start_time` to `end_time`.
+  LoadArm(LoadGroup& group, RobotId robot_id, RobotTime boot_time, RobotTime start_time,
+          RobotTime end_time);
 
-  void receive_packet(RobotTime now);
+  // Starts to load its buffers into the CPU's cache.
+  void prefetch_buffers() const;
+  void receive_packet(RobotTime now, std::string_view packet);
   void handle_timeout(RobotTime now);
   [[nodiscard]] RobotTime get_next_deadline() const;
 
@@ -78,7 +81,6 @@ class LoadArm final : private DatagramSink {
 
   LoadGroup& group_;
   RobotIdentity identity_;
-  FileDescriptor socket_;
   Channel channel_;
   proto::UplinkMessage call_;  // The next boot or sync request.
   proto::Grant grant_;

@@ -1,6 +1,5 @@
 // Runs LoadArms on one thread, and prints a line of totals for each 100 ms from START_S.
 #include <fmt/format.h>
-#include <sys/epoll.h>
 
 #include <CLI/App.hpp>
 #include <CLI/Config.hpp>
@@ -14,14 +13,14 @@
 #include "config/secrets.h"
 #include "load_arm.h"
 #include "support/common/check.h"
+#include "support/common/prefetch.h"
 
 namespace fleetbrain {
 namespace {
 
 // The thread sleeps instead of waiting for packets, so that the brain does not pay for waking it.
-constexpr Duration kPollInterval = 1ms;
+constexpr Duration kPollInterval = 2ms;
 constexpr Duration kReportInterval = 100ms;
-constexpr std::uint32_t kFirstArmAddress = 0x7F010000;  // 127.1.0.0
 
 // Times are on the boot clock.
 struct Arguments {
@@ -36,56 +35,30 @@ struct Arguments {
   std::uint32_t observation_bytes = 256;
 };
 
-// Each arm has its own address, so that the kernel coalesces no packets of different arms.
-Result<FileDescriptor> open_arm_socket(std::uint32_t robot_id, const Endpoint& brain) {
-  FileDescriptor descriptor(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK, 0));
-  const SocketAddress local = to_socket_address(make_ipv4_endpoint(kFirstArmAddress + robot_id, 0));
-  const SocketAddress remote = to_socket_address(brain);
-  if (!descriptor || bind(descriptor.get(), local.get_pointer(), local.size) != 0 ||
-      connect(descriptor.get(), remote.get_pointer(), remote.size) != 0) {
-    return make_system_error("cannot open the socket of robot_id=" + std::to_string(robot_id));
-  }
-  return descriptor;
-}
-
 class ArmLoop {
  public:
   explicit ArmLoop(LoadGroup& group) : group_(group) {}
 
-  Result<> add_arms(const Arguments& arguments) {
+  void add_arms(const Arguments& arguments) {
+    first_robot_id_ = arguments.first_robot_id;
     const RobotTime now = read_robot_clock();
     const RobotTime start_time{from_seconds(arguments.start_s)};
     const Duration boot_duration = RobotTime{from_seconds(arguments.boot_end_s)} - now;
     const Duration period = from_seconds(1 / group_.config.control.rate_hz);
     for (std::uint32_t index = 0; index < arguments.robot_count; ++index) {
       const RobotId robot_id{arguments.first_robot_id + index};
-      Result<FileDescriptor> descriptor = open_arm_socket(robot_id.value, group_.brain);
-      RETURN_IF_ERROR(descriptor);
-      epoll_event event{.events = EPOLLIN, .data = {.u32 = index}};
-      CHECK(epoll_ctl(epoll_descriptor_.get(), EPOLL_CTL_ADD, descriptor->get(), &event) == 0);
-      arms_.emplace_back(group_, robot_id, *std::move(descriptor),
-                         now + boot_duration * index / arguments.robot_count,
+      arms_.emplace_back(group_, robot_id, now + boot_duration * index / arguments.robot_count,
                          start_time + period * index / arguments.robot_count,
                          RobotTime{from_seconds(arguments.end_s)});
       deadlines_.push_back(RobotTime::max());
       schedule_arm(index);
     }
-    return {};
   }
 
   void run_until(RobotTime end_time) {
     for (RobotTime now; (now = read_robot_clock()) < end_time;) {
       receive_packets();
-      for (int count = 0; count < kMaxEventCount && !timers_.empty() && timers_.top().first <= now;
-           ++count) {
-        const auto [deadline, index] = timers_.top();
-        timers_.pop();
-        if (deadlines_[index] == deadline) {
-          deadlines_[index] = RobotTime::max();
-          arms_[index].handle_timeout(read_robot_clock());
-          schedule_arm(index);
-        }
-      }
+      run_timers(now);
       if (timers_.empty() || timers_.top().first > now) {
         std::this_thread::sleep_for(now + kPollInterval - read_robot_clock());
       }
@@ -93,18 +66,51 @@ class ArmLoop {
   }
 
  private:
-  static constexpr int kMaxEventCount = 256;
   using Timer = std::pair<RobotTime, std::uint32_t>;
 
+  // Two passes, because the second reads what the first loads.
+  void prefetch_arms() const {
+    for (const std::uint32_t index : indices_) {
+      prefetch_object(arms_.at(index));
+    }
+    for (const std::uint32_t index : indices_) {
+      arms_[index].prefetch_buffers();
+    }
+  }
+
   void receive_packets() {
-    std::array<epoll_event, kMaxEventCount> events{};
-    for (int count = kMaxEventCount; count == kMaxEventCount;) {
-      count = epoll_wait(epoll_descriptor_.get(), events.data(), kMaxEventCount, 0);
-      for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
-        arms_[event.data.u32].receive_packet(read_robot_clock());
-        schedule_arm(event.data.u32);
+    do {
+      const std::span<const std::string_view> packets = group_.socket.receive_batch();
+      indices_.clear();
+      for (const std::string_view packet : packets) {
+        indices_.push_back(parse_packet_identity(packet).value().robot_id.value - first_robot_id_);
+      }
+      prefetch_arms();
+      const RobotTime now = read_robot_clock();
+      for (std::size_t position = 0; position < packets.size(); ++position) {
+        arms_[indices_[position]].receive_packet(now, packets[position]);
+        schedule_arm(indices_[position]);
+      }
+    } while (indices_.size() == FleetSocket::kBatchSize);
+  }
+
+  void run_timers(RobotTime end_time) {
+    indices_.clear();
+    for (; indices_.size() < FleetSocket::kBatchSize && !timers_.empty() &&
+           timers_.top().first <= end_time;
+         timers_.pop()) {
+      if (const auto [deadline, index] = timers_.top(); deadlines_[index] == deadline) {
+        deadlines_[index] = RobotTime::max();
+        indices_.push_back(index);
       }
     }
+    prefetch_arms();
+    const RobotTime now = read_robot_clock();
+    for (const std::uint32_t index : indices_) {
+      arms_[index].handle_timeout(now);
+      schedule_arm(index);
+    }
+    group_.socket.flush_batch();
   }
 
   // A timer that has become too early stays, and finds nothing to do.
@@ -115,7 +121,8 @@ class ArmLoop {
   }
 
   LoadGroup& group_;
-  FileDescriptor epoll_descriptor_{epoll_create1(0)};
+  std::uint32_t first_robot_id_ = 0;
+  std::vector<std::uint32_t> indices_;  // Of the arms of one batch.
   std::deque<LoadArm> arms_;
   std::vector<RobotTime> deadlines_;  // Of each arm's valid timer.
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
@@ -130,13 +137,19 @@ Result<> run_program(const Arguments& arguments) {
   if (brain == nullptr || !is_loopback(brain->robot_endpoint)) {
     return Error{fmt::format("brain_id={} is not a brain on loopback", arguments.brain_id)};
   }
-  LoadGroup group{config->cluster, *secret, brain->robot_endpoint, arguments.copy_count,
+  const auto socket = FleetSocket::open_socket(brain->robot_endpoint);
+  RETURN_IF_ERROR(socket);
+  LoadGroup group{config->cluster,
+                  *secret,
+                  brain->robot_endpoint,
+                  **socket,
+                  arguments.copy_count,
                   Tensor{"padding",
                          ElementType::kUint8,
                          {arguments.observation_bytes},
                          std::string(arguments.observation_bytes, 'x')}};
   ArmLoop loop(group);
-  RETURN_IF_ERROR(loop.add_arms(arguments));
+  loop.add_arms(arguments);
   fmt::print("time_s cpu_s requests chunks unusable wrong refusals probes\n");
   for (RobotTime time{from_seconds(arguments.start_s)};
        time < RobotTime{from_seconds(arguments.end_s)}; time += kReportInterval) {

@@ -12,7 +12,6 @@ import json
 import math
 import os
 import re
-import resource
 import subprocess
 import sys
 import tempfile
@@ -159,8 +158,6 @@ def measure_brain(cluster: LocalCluster, arguments: argparse.Namespace) -> dict[
 
 def main() -> None:
     arguments = parse_arguments()
-    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
     cores = sorted(os.sched_getaffinity(0))
     if not 0 < arguments.brain_cores < len(cores):
         sys.exit(f"--brain-cores is {arguments.brain_cores}, expected 1 to {len(cores) - 1}")

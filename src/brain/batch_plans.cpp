@@ -16,7 +16,7 @@ Result<> validate_chunk(std::span<const PolicyChunk> chunks, std::size_t index) 
 void BatchPlans::add_request(RobotEntry& robot, const RequestContext& request,
                              Duration splice_delay) {
   ++robot.batch_count;
-  jobs_.push_back({&robot, request, splice_delay});
+  jobs_.push_back({&robot, &robot.service, request, splice_delay});
 }
 
 void BatchPlans::finish_batch(std::span<const RequestContext> requests,
@@ -24,6 +24,7 @@ void BatchPlans::finish_batch(std::span<const RequestContext> requests,
   stamps.clear();
   for (const Job& job : jobs_) {
     prefetch_object(*job.robot);
+    prefetch_object(*job.service);
   }
   for (Job& job : jobs_) {
     const std::lock_guard lock(job.robot->plan_mutex);

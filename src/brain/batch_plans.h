@@ -40,6 +40,7 @@ class BatchPlans {
  private:
   struct Job {
     RobotEntry* robot;
+    const RobotService* service;  // Only for prefetching.
     RequestContext request;
     Duration splice_delay;
     bool is_filled = false;

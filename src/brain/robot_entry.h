@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <limits>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <utility>
@@ -144,7 +145,9 @@ struct RobotEntry {
   std::mutex plan_mutex;  // Guards `plan`. The core holds it during each of the robot's messages.
   PlanChain plan;
   AttachmentChain attachments;
-  RobotService service;
+  // Allocated apart, so that the passes of a plan over all robots read compact memory.
+  const std::unique_ptr<RobotService> service_storage = std::make_unique<RobotService>();
+  RobotService& service = *service_storage;
   PictureStore pictures;
 };
 

@@ -5,23 +5,25 @@
 namespace fleetbrain {
 
 RobotEntry& RobotTable::ensure_robot(RobotKey key) {
-  std::unique_ptr<RobotEntry>& robot = robots_[key];
+  Slot& slot = robots_[key];
+  std::unique_ptr<RobotEntry>& robot = slot.entry;
   if (robot == nullptr) {
     robot = std::make_unique<RobotEntry>();
     robot->service = {.key = key, .site_id = get_site_id(key)};
+    slot.service = &robot->service;
   }
   return *robot;
 }
 
 RobotEntry* RobotTable::find_robot(RobotKey key) {
   const auto entry = robots_.find(key);
-  return entry != robots_.end() ? entry->second.get() : nullptr;
+  return entry != robots_.end() ? entry->second.entry.get() : nullptr;
 }
 
 void RobotTable::erase_idle_robots(BrainTime now) {
   constexpr Duration kEntryLifetime = 60s;
   erase_if(robots_, [&](const auto& entry) {
-    RobotEntry& robot = *entry.second;
+    RobotEntry& robot = *entry.second.entry;
     if (now - robot.last_message_time <= kEntryLifetime || robot.batch_count > 0 ||
         robot.service.state != ServiceState::kAbsent) {
       return false;
@@ -35,8 +37,8 @@ void RobotTable::reclaim_picture_memory() {
   if (!std::exchange(picture_memory_.is_exhausted, false)) {
     return;
   }
-  for (const auto& [key, robot] : robots_) {
-    if (robot->service.state == ServiceState::kAbsent) {
+  for (const auto& [key, slot] : robots_) {
+    if (RobotEntry* robot = slot.entry.get(); robot->service.state == ServiceState::kAbsent) {
       robot->pictures.release_all_pictures(picture_memory_);
     }
   }
@@ -44,7 +46,8 @@ void RobotTable::reclaim_picture_memory() {
 
 void RobotTable::prefetch_robot(RobotKey key) const {
   if (const auto entry = robots_.find(key); entry != robots_.end()) {
-    prefetch_object(*entry->second);
+    prefetch_object(*entry->second.entry);
+    prefetch_object(*entry->second.service);
   }
 }
 

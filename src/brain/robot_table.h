@@ -25,8 +25,13 @@ class RobotTable {
   void reclaim_picture_memory();
 
  private:
+  struct Slot {
+    std::unique_ptr<RobotEntry> entry;
+    const RobotService* service = nullptr;  // The entry's, so that both can be prefetched at once.
+  };
+
   PictureMemory picture_memory_;
-  boost::unordered_flat_map<RobotKey, std::unique_ptr<RobotEntry>> robots_;
+  boost::unordered_flat_map<RobotKey, Slot> robots_;
 };
 
 }  // namespace fleetbrain

@@ -15,6 +15,8 @@ constexpr Duration kWarmUpRetryDelay = 200ms;
 constexpr Duration kHealthCheckInterval = 100ms;
 // About what it takes to wake a thread on an idle virtual CPU.
 constexpr Duration kMutexSpinTime = 30us;
+// If the core runs for longer after it has started a batch, the excess is not the batch's time.
+constexpr Duration kMaxHandoverTime = 1ms;
 // Between two wake-ups of the ledger thread, which can be on the same core.
 constexpr Duration kHighRateSubmissionInterval = 16ms;
 
@@ -145,6 +147,7 @@ void ChunkService::start_batch(std::size_t worker_index, std::vector<PolicyInput
     worker.policy->predict_batch(tensors, /*is_final=*/true);
   }
   worker.is_busy = true;
+  worker.start_time = event_time_;
   {
     const std::lock_guard lock(worker.mutex);
     worker.batch = std::move(inputs);
@@ -207,6 +210,9 @@ void ChunkService::handle_decoding_completion(std::size_t decoder_index,
 void ChunkService::unlock_core(std::unique_lock<PriorityMutex>& lock,
                                const std::function<void()>& action) {
   const auto started_workers = std::exchange(started_workers_, {});
+  for (Worker* worker : started_workers) {
+    worker->core_delay = std::max(read_brain_clock() - worker->start_time - kMaxHandoverTime, 0ns);
+  }
   auto jobs = std::exchange(decoding_jobs_, {});
   const auto quarantines = std::exchange(quarantines_, {});
   const auto image_refusals = std::exchange(image_refusals_, {});
@@ -334,10 +340,13 @@ Result<> ChunkService::compute_batches(std::size_t worker_index, Duration warm_u
     handle_deferred_input(inbox);
     worker.is_busy = false;
     const BrainTime now = read_brain_clock();
+    event_time_ = now;
     if (!chunks && worker.policy->was_terminated()) {
       core_.handle_worker_failure(now, worker_index);
     }
-    core_.handle_batch_completion(now, worker_index, chunks, now - finish_time, faults);
+    core_.handle_batch_completion(now, worker_index, chunks,
+                                  now - finish_time + std::exchange(worker.core_delay, 0ns),
+                                  faults);
     finish_events(start_time);
     inputs = worker.take_batch();
     unlock_core(lock, [&] {
@@ -382,7 +391,7 @@ void ChunkService::finish_events(BrainTime start_time) {
   BrainTime now = read_brain_clock();
   BrainTime deadline = core_.get_next_deadline();
   if (deadline <= now) {
-    core_.handle_timeout(now);
+    core_.handle_timeout(event_time_ = now);
     deadline = core_.get_next_deadline();
   }
   publish_shard_settings();

@@ -60,7 +60,10 @@ class ChunkService final : private BrainEnvironment {
     std::optional<std::vector<PolicyInput>> batch;
     // Of its batches. It has no requests during a calibration.
     std::atomic<BatchPlans*> plans = nullptr;
-    bool is_busy = false;  // Requires the core's mutex.
+    // These require the core's mutex.
+    bool is_busy = false;
+    BrainTime start_time;   // Of its batch, for the core.
+    Duration core_delay{};  // For which the core's further work has delayed that batch.
     std::thread thread;
 
     std::optional<std::vector<PolicyInput>> take_batch() {
@@ -132,9 +135,10 @@ class ChunkService final : private BrainEnvironment {
   std::deque<Worker> workers_;
   PacketCapacityMeter capacity_meter_;
   BrainTime cpu_sample_time_;
-  Duration cpu_time_{};  // Of the shards and the workers, at that time.
-  EventWaiter waiter_;   // Of the chunk thread.
-  BrainTime read_time_;  // Of the deferred input.
+  Duration cpu_time_{};   // Of the shards and the workers, at that time.
+  EventWaiter waiter_;    // Of the chunk thread.
+  BrainTime event_time_;  // Of the newest call to the core that can start a batch.
+  BrainTime read_time_;   // Of the deferred input.
   std::shared_ptr<const ShardSettings> shard_settings_;
   LedgerRequests requests_;  // Submitted together, so that the ledger thread wakes once.
   BrainTime next_submission_time_;

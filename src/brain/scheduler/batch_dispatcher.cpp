@@ -14,6 +14,8 @@ constexpr Duration kMaxCalibrationInterval = 1s;
 // A splice time allows for two standard deviations of the batch time, if the coverage permits. An
 // overrun only trims the chunk, so up to this much of the second one is left out.
 constexpr Duration kAcceptedTrimmedTime = 20ms;
+// With more robots a plan takes milliseconds, so a change of speed waits for the periodic one.
+constexpr std::size_t kMaxReplannedRobotCount = 2000;
 
 }  // namespace
 
@@ -94,7 +96,9 @@ void BatchDispatcher::handle_batch_completion(BrainTime now, std::size_t worker_
   }
   check_outputs(now, batch, chunks, faults);
   if (batch.has_changed_speed) {
-    state_.update_plan(now);
+    if (state_.admission.get_robots().size() <= kMaxReplannedRobotCount) {
+      state_.update_plan(now);
+    }
     evict_robots(now, stale_requests);
   }
   // start_batches precedes reply_to_batch, so that the worker does not wait for the sealing.

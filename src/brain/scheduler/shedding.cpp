@@ -1,30 +1,35 @@
 #include "brain/scheduler/shedding.h"
 
 #include <algorithm>
-#include <tuple>
 
 namespace fleetbrain {
-namespace {
 
-// The robot with the lowest key is the next to change its state.
-auto get_candidate_key(const RobotService* robot) {
+// Among equals, the robot that was added last is next.
+void SheddingPlan::Candidates::append_robot(RobotService* robot) {
   const int rank = static_cast<int>(robot->demand.shed_rank);
   const bool is_shed = robot->state == ServiceState::kShed;
-  return std::tuple(is_shed ? -rank : rank, robot->state_time);
+  entries_.push_back({{is_shed ? -rank : rank, robot->state_time, -++append_count_}, robot});
 }
 
-}  // namespace
+void SheddingPlan::Candidates::build_heap() {
+  std::ranges::make_heap(entries_, std::greater{}, &Entry::key);
+}
+
+void SheddingPlan::Candidates::push_robot(RobotService* robot) {
+  append_robot(robot);
+  std::ranges::push_heap(entries_, std::greater{}, &Entry::key);
+}
+
+RobotService* SheddingPlan::Candidates::pop_robot() {
+  std::ranges::pop_heap(entries_, std::greater{}, &Entry::key);
+  RobotService* robot = entries_.back().robot;
+  entries_.pop_back();
+  return robot;
+}
 
 double SheddingPlan::Site::get_served_fraction(int change) const {
-  return static_cast<double>(std::ssize(served) + change) /
-         static_cast<double>(served.size() + shed.size());
-}
-
-void SheddingPlan::Site::insert_robot(RobotService* robot) {
-  std::vector<RobotService*>& list = robot->state == ServiceState::kServed ? served : shed;
-  list.insert(
-      std::ranges::upper_bound(list, get_candidate_key(robot), std::greater{}, get_candidate_key),
-      robot);
+  return static_cast<double>(served.get_size() + change) /
+         static_cast<double>(served.get_size() + shed.get_size());
 }
 
 SheddingPlan::SheddingPlan(BrainTime now, const std::vector<RobotService*>& robots,
@@ -34,24 +39,25 @@ SheddingPlan::SheddingPlan(BrainTime now, const std::vector<RobotService*>& robo
     // Shedding a held robot frees no worker, and a refusal takes as many packets as a held chunk.
     if (!robot->demand.is_held) {
       Site& site = sites_[robot->site_id];
-      (robot->state == ServiceState::kServed ? site.served : site.shed).push_back(robot);
+      const bool is_served = robot->state == ServiceState::kServed;
+      (is_served ? site.served : site.shed).append_robot(robot);
+      served_demand_hz_ += is_served ? min_rates.get_demand_hz(*robot) : 0;
     }
   }
   for (auto& [site_id, site] : sites_) {
-    std::ranges::stable_sort(site.served, std::greater{}, get_candidate_key);
-    std::ranges::stable_sort(site.shed, std::greater{}, get_candidate_key);
-    served_count_ += std::ssize(site.served);
-    served_demand_hz_ += compute_demand_hz(site.served, min_rates);
+    site.served.build_heap();
+    site.shed.build_heap();
+    served_count_ += site.served.get_size();
   }
 }
 
 SheddingPlan::Site* SheddingPlan::find_site_to_shed() {
   const auto get_key = [](const Site& site) {
-    return std::tuple(site.served.back()->demand.shed_rank, -site.get_served_fraction(-1));
+    return std::tuple(site.served.get_next().demand.shed_rank, -site.get_served_fraction(-1));
   };
   Site* best = nullptr;
   for (auto& [site_id, site] : sites_) {
-    if (!site.served.empty() && (best == nullptr || get_key(site) < get_key(*best))) {
+    if (site.served.get_size() > 0 && (best == nullptr || get_key(site) < get_key(*best))) {
       best = &site;
     }
   }
@@ -60,12 +66,12 @@ SheddingPlan::Site* SheddingPlan::find_site_to_shed() {
 
 SheddingPlan::Site* SheddingPlan::find_site_to_readmit() {
   const auto get_key = [&](const Site& site) {
-    const RobotService& robot = *site.shed.back();
+    const RobotService& robot = site.shed.get_next();
     return std::tuple(robot.demand.shed_rank, -site.get_served_fraction(1));
   };
   Site* best = nullptr;
   for (auto& [site_id, site] : sites_) {
-    if (!site.shed.empty() && (best == nullptr || get_key(site) > get_key(*best))) {
+    if (site.shed.get_size() > 0 && (best == nullptr || get_key(site) > get_key(*best))) {
       best = &site;
     }
   }
@@ -74,12 +80,10 @@ SheddingPlan::Site* SheddingPlan::find_site_to_readmit() {
 
 void SheddingPlan::change_state(Site& site, ServiceState state) {
   const int change = state == ServiceState::kServed ? 1 : -1;
-  std::vector<RobotService*>& source = change > 0 ? site.shed : site.served;
-  RobotService* robot = source.back();
-  source.pop_back();
+  RobotService* robot = (change > 0 ? site.shed : site.served).pop_robot();
   robot->state = state;
   robot->state_time = now_;
-  site.insert_robot(robot);
+  (change > 0 ? site.served : site.shed).push_robot(robot);
   served_count_ += change;
   served_demand_hz_ += change * min_rates_.get_demand_hz(*robot);
 }
@@ -93,7 +97,7 @@ void SheddingPlan::shed_robots(double limit_hz) {
 void SheddingPlan::readmit_robots(double limit_hz) {
   while (Site* site = find_site_to_readmit()) {
     if (served_count_ > 0 &&
-        served_demand_hz_ + min_rates_.get_demand_hz(*site->shed.back()) > limit_hz) {
+        served_demand_hz_ + min_rates_.get_demand_hz(site->shed.get_next()) > limit_hz) {
       return;
     }
     change_state(*site, ServiceState::kServed);
@@ -106,8 +110,8 @@ void SheddingPlan::exchange_robots() {
   if (source == nullptr || target == nullptr) {
     return;
   }
-  const RobotService& candidate = *target->shed.back();
-  const ShedRank served_rank = source->served.back()->demand.shed_rank;
+  const RobotService& candidate = target->shed.get_next();
+  const ShedRank served_rank = source->served.get_next().demand.shed_rank;
   const bool is_unfair = source->get_served_fraction(-1) >= target->get_served_fraction(1);
   if (candidate.demand.shed_rank > served_rank || (served_rank == ShedRank::kIdle && is_unfair)) {
     change_state(*target, ServiceState::kServed);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <tuple>
 #include <vector>
 
 #include "brain/scheduler/rate_plan.h"
@@ -23,12 +24,29 @@ class SheddingPlan {
   void exchange_robots();
 
  private:
-  // Each list has its next candidate for a change of state at the back.
+  // A heap of robots, with the next candidate for a change of state at the top.
+  class Candidates {
+   public:
+    // Call build_heap after the last of these.
+    void append_robot(RobotService* robot);
+    void build_heap();
+    void push_robot(RobotService* robot);
+    RobotService* pop_robot();
+    [[nodiscard]] const RobotService& get_next() const { return *entries_.front().robot; }
+    [[nodiscard]] std::ptrdiff_t get_size() const { return std::ssize(entries_); }
+
+   private:
+    struct Entry {
+      std::tuple<int, BrainTime, int> key;  // The lowest is next.
+      RobotService* robot;
+    };
+    std::vector<Entry> entries_;
+    int append_count_ = 0;
+  };
   struct Site {
-    std::vector<RobotService*> served;
-    std::vector<RobotService*> shed;
+    Candidates served;
+    Candidates shed;
     [[nodiscard]] double get_served_fraction(int change) const;
-    void insert_robot(RobotService* robot);
   };
 
   // Each returns nullptr if no site has a candidate.
