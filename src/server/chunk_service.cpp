@@ -424,7 +424,7 @@ void ChunkService::finish_events(BrainTime start_time) {
 
 void ChunkService::update_capacity(BrainTime now) {
   PacketCounts counts = core_.get_packet_counts();
-  counts.discarded_count = shards_.count_discarded_packets();
+  shards_.add_discard_counts(counts);
   double busy_core_count = 0;
   // Reading the clocks costs more than an ordinary brain should pay.
   if (capacity_meter_.is_rate_high()) {

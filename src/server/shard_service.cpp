@@ -101,12 +101,10 @@ void ShardService::read_deferred_packets(Inbox& inbox) {
   get_owner(0).read_deferred_packets(inbox);
 }
 
-std::uint64_t ShardService::count_discarded_packets() const {
-  std::uint64_t count = 0;
+void ShardService::add_discard_counts(PacketCounts& counts) const {
   for (const SocketDriver& driver : drivers_) {
-    count += driver.get_discarded_count();
+    driver.add_discard_counts(counts);
   }
-  return count;
 }
 
 void ShardService::run_thread(SocketDriver& driver) {

@@ -41,7 +41,7 @@ class ShardService {
   // See SocketDriver.
   bool allow_deferral(bool is_allowed);
   void read_deferred_packets(Inbox& inbox);
-  [[nodiscard]] std::uint64_t count_discarded_packets() const;
+  void add_discard_counts(PacketCounts& counts) const;
   // It has the service's threads.
   [[nodiscard]] CpuMeter& get_cpu_meter() { return cpu_meter_; }
 

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "brain/transport/packet_capacity_meter.h"
-
 namespace fleetbrain {
 namespace {
 
@@ -165,6 +163,7 @@ void SocketDriver::read_packets(BrainTime start_time, Inbox& inbox) {
     }
   }
   discarded_count_ += result.discarded_count;
+  expired_count_ += result.expired_count;
   pacer_.record_read(start_time, result);
 }
 
@@ -189,6 +188,8 @@ void SocketDriver::receive_batch(std::size_t max_count, bool is_selective,
         }
       });
       ++(is_admitted ? result.small_packet_count : result.discarded_count);
+      result.expired_count +=
+          !is_admitted && now - datagram.arrival_time > ReadPacer::kHighRateAgeLimit ? 1 : 0;
     }
     if (is_admitted) {
       shard_datagrams_[index].push_back(&datagram);

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "brain/transport/packet_capacity_meter.h"
 #include "brain/transport/read_pacer.h"
 #include "server/shard_table.h"
 #include "support/net/datagram_socket.h"
@@ -52,7 +53,10 @@ class SocketDriver {
   [[nodiscard]] Duration get_busy_time() const { return Duration{busy_time_ns_}; }
   void record_busy_time(Duration duration);
   // See PacketShard::admit_small_packet.
-  [[nodiscard]] std::uint64_t get_discarded_count() const { return discarded_count_; }
+  void add_discard_counts(PacketCounts& counts) const {
+    counts.discarded_count += discarded_count_;
+    counts.expired_count += expired_count_;
+  }
 
  private:
   struct MessageQueue {
@@ -77,6 +81,7 @@ class SocketDriver {
   std::atomic<ShardSet> own_shards_{ShardSet{}};
   bool is_urgent_ = false;
   std::atomic<std::uint64_t> discarded_count_ = 0;
+  std::atomic<std::uint64_t> expired_count_ = 0;
   std::atomic<std::int64_t> busy_time_ns_ = 0;
   std::atomic<bool> is_woken_ = false;
   bool is_readable_ = false;  // Only the driver's thread uses it.

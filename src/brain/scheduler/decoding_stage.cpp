@@ -232,7 +232,10 @@ void DecodingStage::handle_queue_change(BrainTime now) {
 void DecodingStage::predict_batches() {
   const RequestQueue::Entries& entries = state_.queue.get_entries();
   auto next = entries.begin();
-  for (const std::size_t worker_index : state_.workers.sort_workers_by_free_time()) {
+  const std::vector<std::size_t> worker_indices = state_.workers.sort_workers_by_free_time();
+  state_.workers.set_staged_worker(has_prediction_ ? std::optional(worker_indices.front())
+                                                   : std::nullopt);
+  for (const std::size_t worker_index : worker_indices) {
     std::vector<SharedTensors> batch;
     for (const auto first = next;
          next != entries.end() && batch.size() < state_.workers.get_max_batch_size(); ++next) {

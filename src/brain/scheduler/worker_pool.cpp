@@ -78,6 +78,10 @@ bool WorkerPool::needs_calibration(BrainTime now, std::size_t worker_index, bool
 }
 
 std::optional<std::size_t> WorkerPool::find_idle_worker(std::size_t first_index) const {
+  if (staged_index_ && !has_affinity() && workers_[*staged_index_].is_ready() &&
+      !workers_[*staged_index_].batch) {
+    return staged_index_;
+  }
   const auto worker = std::find_if(
       workers_.begin() + static_cast<std::ptrdiff_t>(first_index), workers_.end(),
       [](const Worker& candidate) { return candidate.is_ready() && !candidate.batch; });
@@ -389,7 +393,8 @@ std::vector<std::size_t> WorkerPool::sort_workers_by_free_time() const {
     if (!workers_[index].is_ready() || (batch && batch->is_overdue())) {
       return BrainTime::max();
     }
-    return batch ? batch->start_time + cost_model_.predict_time(batch->size) : BrainTime::min();
+    return batch ? batch->start_time + cost_model_.predict_time(batch->size)
+                 : BrainTime::min() + (index == staged_index_ ? 0ns : 1ns);
   });
   return indices;
 }

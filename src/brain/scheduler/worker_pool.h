@@ -49,6 +49,8 @@ class WorkerPool {
   [[nodiscard]] std::size_t count_workers(WorkerState state) const {
     return std::ranges::count(workers_, state, &Worker::state);
   }
+  // The worker that has copies of the queue's first inputs precedes other idle ones.
+  void set_staged_worker(std::optional<std::size_t> index) { staged_index_ = index; }
   [[nodiscard]] std::optional<std::size_t> find_idle_worker(std::size_t first_index = 0) const;
   // Whether it is ready, and has no overdue batch.
   [[nodiscard]] bool is_available(std::size_t worker_index) const {
@@ -156,6 +158,7 @@ class WorkerPool {
   void update_max_batch_size();
 
   std::vector<Worker> workers_;
+  std::optional<std::size_t> staged_index_;
   boost::unordered_flat_map<RobotKey, int> running_counts_;  // Of each robot's requests.
   BrainTime failure_time_ = BrainTime::min();                // Of the newest failed batch.
   // The newest request that was computed without an overrun: without a task, and with one.

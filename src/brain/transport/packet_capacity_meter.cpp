@@ -8,6 +8,8 @@ namespace {
 // Of the time of a request (journal/decisions/brain/receive_shards.md).
 constexpr double kLedgerCallCost = 0.5;
 constexpr double kDiscardCost = 0.07;
+// Of the requests. A single stall of the process loses less.
+constexpr double kMaxExpiredFraction = 0.25;
 
 }  // namespace
 
@@ -29,6 +31,10 @@ void PacketCapacityMeter::finish_window(BrainTime now, const PacketCounts& count
   const double total_hz = request_hz + probe_hz +
                           kLedgerCallCost * compute_rate_hz(&PacketCounts::ledger_call_count) +
                           kDiscardCost * compute_rate_hz(&PacketCounts::discarded_count);
+  // Threads that wait for a CPU or for the core are not busy, and still cannot keep up.
+  if (compute_rate_hz(&PacketCounts::expired_count) > kMaxExpiredFraction * request_hz) {
+    utilization = 1;
+  }
   const double sample =
       is_rate_high_ ? std::max(to_seconds(busy_time_) / window_s, utilization) / total_hz : 0;
   seconds_per_request_ += kWindowWeight * (sample - seconds_per_request_);

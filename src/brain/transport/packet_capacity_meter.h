@@ -13,6 +13,7 @@ struct PacketCounts {
   std::uint64_t probe_count = 0;
   std::uint64_t ledger_call_count = 0;
   std::uint64_t discarded_count = 0;  // Read from the socket, and not opened.
+  std::uint64_t expired_count = 0;    // Those of them that had waited too long for any robot.
 };
 
 // Estimates how many requests or probes a second a brain can read and answer. Behind a fast policy

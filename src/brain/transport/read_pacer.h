@@ -11,6 +11,7 @@ namespace fleetbrain {
 struct ReadResult {
   std::size_t small_packet_count = 0;
   std::size_t discarded_count = 0;   // Further small packets.
+  std::size_t expired_count = 0;     // Those of them that exceed kHighRateAgeLimit.
   bool has_bulk_packet = false;      // See is_bulk_packet.
   bool has_partial_message = false;  // More bulk packets are about to arrive.
   bool has_backlog = false;          // The read has not reached the end of the socket's queue.

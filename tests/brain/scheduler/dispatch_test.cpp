@@ -131,6 +131,7 @@ TEST_F(DispatchTest, ResendsALostChunkWithoutComputingIt) {
   for (const auto& reply : robot.replies) {
     EXPECT_EQ(reply.chunk().trimmed_ns(), 0);
   }
+  EXPECT_EQ(robot.replies.front().chunk().model_time_us(), 10'000);
 }
 
 TEST_F(DispatchTest, ResendsALostChunkUnchangedAndWithoutCopiesBeforeItsStart) {

@@ -16,6 +16,7 @@ class PacketCapacityMeterTest : public testing::Test {
       counts.request_count += batch_size;
       counts.probe_count += batch_probe_count;
       counts.discarded_count += batch_discarded_count;
+      counts.expired_count += batch_expired_count;
       record_interval(busy_time);
     }
   }
@@ -30,6 +31,7 @@ class PacketCapacityMeterTest : public testing::Test {
   BrainTime now{100s};
   PacketCounts counts;
   std::size_t batch_discarded_count = 0;
+  std::size_t batch_expired_count = 0;
   double utilization = 0;
 };
 
@@ -66,6 +68,15 @@ TEST_F(PacketCapacityMeterTest, DoesNotChargeDiscardedPacketsToRequests) {
   batch_discarded_count = 1200;
   run_batches(5s, 400, 9'700us);
   EXPECT_NEAR(meter.get_capacity_hz(), capacity_hz, 0.02 * capacity_hz);
+}
+
+TEST_F(PacketCapacityMeterTest, FallsBelowTheThroughputWhileManyPacketsExpire) {
+  batch_discarded_count = batch_expired_count = 40;
+  run_batches(5s, 400, 1ms);
+  EXPECT_GT(meter.get_capacity_hz(), 300'000);
+  batch_discarded_count = batch_expired_count = 200;
+  run_batches(5s, 400, 1ms);
+  EXPECT_LT(meter.get_capacity_hz(), 40'000);
 }
 
 TEST_F(PacketCapacityMeterTest, PauseHardlyLowersTheCapacity) {
