@@ -13,8 +13,9 @@ namespace {
 
 constexpr Duration kWarmUpRetryDelay = 200ms;
 constexpr Duration kHealthCheckInterval = 100ms;
-// About what it takes to wake a thread on an idle virtual CPU.
-constexpr Duration kMutexSpinTime = 30us;
+// It exceeds the core's time for one read or batch. With fewer cores, spinning delays the holder.
+constexpr Duration kMutexSpinTime = 300us;
+constexpr std::size_t kMinSpinningCoreCount = 4;
 // If the core runs for longer after it has started a batch, the excess is not the batch's time.
 constexpr Duration kMaxHandoverTime = 1ms;
 // Between two wake-ups of the ledger thread, which can be on the same core.
@@ -64,7 +65,7 @@ ChunkService::ChunkService(ChunkServiceOptions options)
     : options_(std::move(options)),
       core_count_(count_usable_cores()),
       shards_(std::move(options_.socket), options_.cluster_secrets, core_count_),
-      mutex_(core_count_ > 1 ? kMutexSpinTime : 0ns),
+      mutex_(core_count_ >= kMinSpinningCoreCount ? kMutexSpinTime : 0ns),
       workers_(options_.policies.size()),
       core_(read_brain_clock(), options_.config, options_.brain_id, options_.cluster_secrets,
             generate_secret_key(), *this),
@@ -428,8 +429,8 @@ void ChunkService::update_capacity(BrainTime now) {
   double busy_core_count = 0;
   // Reading the clocks costs more than an ordinary brain should pay.
   if (capacity_meter_.is_rate_high()) {
-    const Duration start_cpu_time =
-        std::exchange(cpu_time_, shards_.get_cpu_meter().read_total_time());
+    const Duration start_cpu_time = std::exchange(
+        cpu_time_, shards_.get_cpu_meter().read_total_time() - mutex_.get_total_spin_time());
     busy_core_count = to_seconds(cpu_time_ - start_cpu_time) /
                       to_seconds(now - std::exchange(cpu_sample_time_, now));
   }

@@ -1,23 +1,34 @@
 #include "server/priority_mutex.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace fleetbrain {
 
-void PriorityMutex::acquire_mutex() {
-  if (mutex_.try_lock()) {
+void PriorityMutex::acquire_mutex(bool has_priority) {
+  const auto try_lock = [&] {
+    return !is_locked_.load(std::memory_order_relaxed) &&
+           (has_priority || !has_priority_waiter()) && mutex_.try_lock();
+  };
+  if (try_lock()) {
     return;
   }
-  for (const BrainTime end_time = read_brain_clock() + spin_time_; read_brain_clock() < end_time;) {
-    if (!is_locked_.load(std::memory_order_relaxed) && mutex_.try_lock()) {
-      return;
-    }
+  const BrainTime start_time = read_brain_clock();
+  bool is_acquired = false;
+  Duration duration{};
+  while (!is_acquired && duration < spin_time_) {
+    is_acquired = try_lock();
+    duration = read_brain_clock() - start_time;
   }
-  mutex_.lock();
+  total_spin_ns_ += std::min(duration, spin_time_).count();
+  if (!is_acquired) {
+    mutex_.lock();
+  }
 }
 
 void PriorityMutex::lock() {
-  acquire_mutex();
+  const std::lock_guard gate_lock(gate_);
+  acquire_mutex(/*has_priority=*/false);
   std::unique_lock lock(mutex_, std::adopt_lock);
   while (has_priority_waiter()) {
     has_yielded_ = true;
@@ -29,7 +40,7 @@ void PriorityMutex::lock() {
 
 std::unique_lock<PriorityMutex> PriorityMutex::lock_with_priority() {
   ++priority_count_;
-  acquire_mutex();
+  acquire_mutex(/*has_priority=*/true);
   --priority_count_;
   is_locked_.store(true, std::memory_order_relaxed);
   return {*this, std::adopt_lock};
@@ -40,7 +51,7 @@ void PriorityMutex::unlock() {
   is_locked_.store(false, std::memory_order_relaxed);
   mutex_.unlock();
   if (should_notify) {
-    turn_.notify_all();
+    turn_.notify_one();
   }
 }
 

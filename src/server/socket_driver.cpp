@@ -12,7 +12,7 @@ constexpr double kMaxBufferFillBytesPerSecond = 2 * 1.25e9;
 // Ends a read, so that a flood of packets cannot starve replies and timeouts.
 constexpr Duration kMaxReadDuration = 10ms;
 // Of one read at a high rate. It bounds the wait of other threads for the core.
-constexpr std::size_t kMaxHighRatePacketCount = 128;
+constexpr std::size_t kMaxHighRatePacketCount = 256;
 // For each shard and ReadPacer::kHighRateInterval. Robots that get no chunk probe several times for
 // each request. The second quota takes about 4% of the CPU time.
 constexpr std::size_t kUrgentQuota = 64;

@@ -34,5 +34,18 @@ TEST(WorkerPoolTest, AllowsLargeBatchesUntilTheirTimeIsKnown) {
   EXPECT_EQ(measure_max_batch_size(170ms, 14ms, /*batch_count=*/1), 8);
 }
 
+TEST(WorkerPoolTest, TheStagedWorkerPrecedesOtherIdleOnes) {
+  WorkerPool workers(3);
+  workers.update_config({});
+  for (const std::size_t index : {0, 1, 2}) {
+    workers.mark_ready({}, index);
+  }
+  workers.set_staged_worker(2);
+  EXPECT_EQ(workers.find_idle_worker(), 2);
+  EXPECT_EQ(workers.sort_workers_by_free_time(), (std::vector<std::size_t>{2, 0, 1}));
+  workers.start_batch({}, 2, 1, {});
+  EXPECT_EQ(workers.find_idle_worker(), 0);
+}
+
 }  // namespace
 }  // namespace fleetbrain
