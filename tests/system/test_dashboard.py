@@ -336,3 +336,15 @@ def test_names_a_policy_that_is_too_slow(browser: Any,
     wait_for_text(browser, "#brains", "1 policy too slow")
     wait_for_text(browser, "#brains", "The policy needs horizon_ms = ")
     wait_until(lambda: "too slow, and needs horizon_ms = " in cluster.run_command("status").stdout)
+
+
+def test_shows_a_rollout_and_why_it_has_stopped(browser: Any, cluster: LocalCluster) -> None:
+    cluster.edit_config('kind = "simulated"',
+                        'kind = "simulated"\nversion = "v1"\nversions.v2 = {}')
+    cluster.run_command("config", "reload")
+    open_site(browser, cluster)
+    wait_for_text(browser, "#brains", "0 v1")
+    cluster.run_command("model", "rollout", "v2", "--stages", "30,100")
+    wait_for_text(browser, "#brains", "Pool default: the rollout from v1 to v2 is running")
+    cluster.run_command("model", "rollback")
+    wait_for_text(browser, "#brains", "is rolled back. Reason: an operator has rolled it back")

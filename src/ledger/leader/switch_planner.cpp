@@ -85,26 +85,28 @@ class SwitchBudget {
   double capacity_hz_ = 0;
 };
 
+// A brain with a third version first gets the stable one.
+const std::string& get_goal_version(const proto::Rollout& rollout, const RolloutBrain& brain) {
+  const std::string& version = brain.report.model_version();
+  return is_rollout_running(rollout) &&
+                 (version == rollout.old_version() || version == rollout.new_version())
+             ? rollout.new_version()
+             : get_stable_version(rollout);
+}
+
 }  // namespace
 
 void SwitchPlanner::update_orders(BrainTime now, const proto::Rollout& rollout,
                                   const std::vector<RolloutBrain>& brains, std::size_t new_count,
                                   const ControlConfig& control) {
   const bool is_running = is_rollout_running(rollout);
-  // A brain with a third version first gets the stable one.
-  const auto get_goal = [&](const RolloutBrain& brain) -> const std::string& {
-    const std::string& version = brain.report.model_version();
-    return is_running && (version == rollout.old_version() || version == rollout.new_version())
-               ? rollout.new_version()
-               : get_stable_version(rollout);
-  };
   const std::map<BrainId, Order> previous_orders = std::exchange(orders_, {});
   obstacle_.clear();
   SwitchBudget budget(brains, control);
   std::vector<const RolloutBrain*> candidates;
   bool has_loaded_goal = !is_running;
   for (const RolloutBrain& brain : brains) {
-    const std::string& goal = get_goal(brain);
+    const std::string& goal = get_goal_version(rollout, brain);
     const auto order = previous_orders.find(brain.id);
     const bool is_done = brain.report.model_version() == goal;
     const bool is_ordered = !is_done && order != previous_orders.end() &&
@@ -133,7 +135,7 @@ void SwitchPlanner::update_orders(BrainTime now, const proto::Rollout& rollout,
     ZoneCounts& zone = budget.zones[brain->zone];
     return std::tuple(
         zone.changing_count >= std::max<std::size_t>(zone.brain_count / kBrainsPerChange, 1),
-        is_running && get_goal(*brain) == rollout.new_version(),
+        is_running && get_goal_version(rollout, *brain) == rollout.new_version(),
         brain->report.can_serve() != is_running,
         static_cast<double>(zone.new_count) / static_cast<double>(zone.brain_count),
         !brain->is_home, zone.new_counts_by_rack[brain->rack],
@@ -143,7 +145,7 @@ void SwitchPlanner::update_orders(BrainTime now, const proto::Rollout& rollout,
   while (!candidates.empty() && (has_loaded_goal || budget.changing_count == 0)) {
     const auto best = std::ranges::min_element(candidates, {}, rank_candidate);
     const RolloutBrain& brain = **best;
-    const std::string& goal = get_goal(brain);
+    const std::string& goal = get_goal_version(rollout, brain);
     if (get<0>(rank_candidate(&brain)) ||
         (is_running && goal == rollout.new_version() && budget.new_count >= new_count)) {
       break;
