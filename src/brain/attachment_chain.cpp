@@ -5,7 +5,13 @@
 namespace fleetbrain {
 
 bool AttachmentChain::resolve_state(const RequestContext& request, PlanSequence parent_sequence,
-                                    PolicyInput& input) {
+                                    std::uint32_t model_version_hash, PolicyInput& input) {
+  if (std::exchange(model_version_hash_, model_version_hash) != model_version_hash) {
+    entries_.clear();
+  }
+  if (request.state_version_hash != model_version_hash) {
+    input.state.clear();
+  }
   const bool is_parent_in_flight = parent_sequence != request.plan_sequence;
   if (!is_parent_in_flight && request.state_source == StateSource::kRequest) {
     return true;
@@ -44,6 +50,7 @@ void AttachmentChain::encode_attachments(PlanSequence sequence, proto::Chunk& me
   encode_outputs(entry->outputs, message);
   if (!entry->state.empty()) {
     message.mutable_policy_state()->set_data(entry->state);
+    message.mutable_policy_state()->set_model_version_hash(model_version_hash_);
   }
 }
 

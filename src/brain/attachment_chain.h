@@ -15,10 +15,10 @@ class AttachmentChain {
   static constexpr std::size_t kMaxEntryCount = 8;
 
   // Turns input.state, as the request carried it, into the state of the chunk `parent_sequence`,
-  // or clears it if that belongs to another attempt. Returns false if the request has omitted a
-  // state that this brain does not have.
+  // or clears it if that belongs to another attempt or model version. Returns false if the request
+  // has omitted a state that this brain does not have.
   bool resolve_state(const RequestContext& request, PlanSequence parent_sequence,
-                     PolicyInput& input);
+                     std::uint32_t model_version_hash, PolicyInput& input);
   void record_chunk(const RequestContext& request, const PolicyChunk& chunk);
   // Adds the attachments of the chunk `sequence` to `message`.
   void encode_attachments(PlanSequence sequence, proto::Chunk& message) const;
@@ -35,6 +35,7 @@ class AttachmentChain {
 
   // The chunks with an attachment, from the one that the robot accepted last.
   std::vector<Entry> entries_;
+  std::uint32_t model_version_hash_ = 0;  // Of the model that wrote them.
 };
 
 }  // namespace fleetbrain

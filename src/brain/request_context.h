@@ -56,6 +56,7 @@ struct RequestContext {
 
   // For TimingMeter.
   std::uint32_t model_version_hash = 0;
+  std::uint32_t state_version_hash = 0;  // Of the model that wrote the state in the request.
   Duration queue_time{};
   Duration model_time{};
 

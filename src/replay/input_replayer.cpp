@@ -56,8 +56,13 @@ Result<InputFidelity> InputReplayer::rebuild_input(proto::ChunkRequest& request,
                    Duration{chunk.has_input_summary() ? summary.delay_ns() : request.delay_ns()},
                    input);
   const PlanSequence parent_sequence{chunk.sequence() - chunk.parent_gap()};
+  if (chunk.has_policy_state()) {
+    model_version_hash_ = chunk.policy_state().model_version_hash();
+  } else if (context.state_source == StateSource::kRequest) {
+    model_version_hash_ = context.state_version_hash;
+  }
   const bool has_state =
-      attachments_.resolve_state(context, parent_sequence, input) &&
+      attachments_.resolve_state(context, parent_sequence, model_version_hash_, input) &&
       (!chunk.has_policy_state() || parent_sequence == plan_.get_parent_sequence());
   attachments_.record_chunk(context, {{}, {}, chunk.policy_state().data()});
   plan_.stamp_chunk(context.origin_time, joints_, context, trajectory);

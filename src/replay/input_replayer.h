@@ -33,6 +33,7 @@ class InputReplayer {
   std::vector<JointSpecification> joints_;
   PlanChain plan_;
   AttachmentChain attachments_;
+  std::uint32_t model_version_hash_ = 0;  // Of the newest recorded state.
   QueuedRequest request_;
   bool has_brains_cache_ = false;  // The replay has had every input since the cache's last refresh.
 };

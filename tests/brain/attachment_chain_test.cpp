@@ -6,6 +6,7 @@
 
 #include "brain/brain_harness.h"
 #include "protocol/attachments.h"
+#include "protocol/chunk_timing.h"
 
 namespace fleetbrain {
 namespace {
@@ -59,6 +60,54 @@ TEST_F(AttachmentChainTest, ChunkInFlightPassesItsStateWithinItsAttempt) {
   robots[0].accepted_sequence = 0;
   request_fields.mutable_task()->set_attempt(2);
   EXPECT_EQ(request_state(std::nullopt), "x");
+}
+
+TEST_F(AttachmentChainTest, StateAndCacheDoNotReachAnotherModelVersion) {
+  model_version = "v1";
+  cache_config.emplace();
+  update_config({}, 8);
+  EXPECT_EQ(request_state("a"), "x");
+  request_fields.mutable_policy_state()->set_model_version_hash(hash_model_version("v1"));
+  EXPECT_EQ(request_state("a"), "ax");
+  EXPECT_EQ(robots[0].replies.back().chunk().policy_state().model_version_hash(),
+            hash_model_version("v1"));
+  const std::uint64_t old_cache_id = newest_input.cache.value().id;
+
+  proto::LedgerResponse response;
+  proto::ModelDirective& directive = *response.mutable_load_report_reply()->mutable_model();
+  directive.set_target_version("v2");
+  directive.mutable_rollout()->set_id(1);
+  directive.mutable_rollout()->set_new_version("v2");
+  for (int index = 0; index < 400 && core->get_status(now).model_version != "v2"; ++index) {
+    for (const auto& [request_id, request] : std::exchange(ledger_requests, {})) {
+      core->handle_ledger_response(now, request_id, response);
+    }
+    run_for(100ms);
+  }
+  ASSERT_EQ(core->get_status(now).model_version, "v2");
+  modify_chunk = [](const PolicyInput& input, PolicyChunk& chunk) {
+    EXPECT_EQ(input.state, "") << "is_calibration=" << input.is_calibration;
+    chunk.state = "y";
+  };
+  core->handle_worker_ready(now, 0);
+  run_for(1s);
+  EXPECT_TRUE(send_request(kOmitted).go_local().needs_policy_state());
+  EXPECT_EQ(request_state("ax"), "y");
+  EXPECT_NE(newest_input.cache.value().id, old_cache_id);
+}
+
+TEST_F(AttachmentChainTest, BrainsCopyOfAStateEndsWithItsModelVersion) {
+  AttachmentChain chain;
+  PolicyInput input;
+  RequestContext request;
+  request.sequence = request.plan_sequence = PlanSequence{1};
+  request.state_source = StateSource::kOwner;
+  chain.resolve_state(request, request.sequence, /*model_version_hash=*/1, input);
+  chain.record_chunk(request, {{}, {}, "a"});
+  EXPECT_TRUE(chain.resolve_state(request, request.sequence, 1, input));
+  EXPECT_EQ(input.state, "a");
+  EXPECT_FALSE(chain.resolve_state(request, request.sequence, 2, input));
+  EXPECT_EQ(input.state, "");
 }
 
 TEST_F(AttachmentChainTest, LostChunksDoNotAdvanceTheState) {

@@ -42,6 +42,10 @@ void BrainHarness::update_config(const ControlConfig& control, std::uint32_t max
                                  IdleMode idle_mode) {
   config_->policy.idle_mode = idle_mode;
   config_->policy.cache = cache_config;
+  config_->policy.model_version = model_version;
+  if (!model_version.empty()) {
+    config_->policy.versions = {{"v1", {}}, {"v2", {}}};
+  }
   config_->control = control;
   config_->policy.max_batch = max_batch;
   core->update_config(now, config_);

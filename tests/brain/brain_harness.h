@@ -83,6 +83,7 @@ class BrainHarness : public BrainEnvironment, public DatagramSink {
   Duration short_chunk_duration{};
   std::function<void(const PolicyInput&, PolicyChunk&)> modify_chunk;
   std::optional<CacheConfig> cache_config;  // Applies from the next update_config.
+  std::string model_version;  // Likewise. Unless it is empty, "v1" and "v2" are declared.
   Duration slow_input_delay = 800ms;
   Duration raise_time = 100us;     // Of a batch of one input that raises.
   bool skips_idle_inputs = false;  // Only a task other than "good" has its robot's effect.

@@ -319,7 +319,8 @@ void BatchDispatcher::start_batch(BrainTime now, std::size_t worker_index, bool 
     }
     if (const std::lock_guard lock(robot->plan_mutex);
         !robot->plan.adopt_plan(state_.policy.joints, context, committed_motion) ||
-        !robot->attachments.resolve_state(context, robot->plan.get_parent_sequence(), input)) {
+        !robot->attachments.resolve_state(context, robot->plan.get_parent_sequence(),
+                                          state_.timings.get_model_version_hash(), input)) {
       replies_.send_go_local(now, context, proto::GoLocal::REASON_DEADLINE, {}, {},
                              /*needs_policy_state=*/context.state_source == StateSource::kOwner);
       continue;

@@ -98,6 +98,7 @@ RequestContext decode_context(const proto::ChunkRequest& request) {
           .state_source = decode_state_source(request),
           .attempt = request.task().attempt(),
           .model_version_hash = request.model_version_hash(),
+          .state_version_hash = request.policy_state().model_version_hash(),
           .is_recorded = request.is_recorded()};
 }
 

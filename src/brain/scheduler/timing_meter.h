@@ -14,6 +14,7 @@ class TimingMeter {
 
   // A change restarts the totals, so that they describe one version.
   void set_model_version(const std::string& model_version);
+  [[nodiscard]] std::uint32_t get_model_version_hash() const { return model_version_hash_; }
   // Adds the parts that the robot has measured.
   void record_request(SiteId site_id, const proto::ChunkRequest& request);
   void record_batch_start(BrainTime now, std::size_t worker_index, std::size_t batch_size);

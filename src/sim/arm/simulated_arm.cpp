@@ -277,6 +277,10 @@ void SimulatedArm::observe_chunk_timing(RobotTime now, PlanSequence sequence,
 void SimulatedArm::observe_downlink(RobotTime now, const Endpoint& /*source*/,
                                     const proto::DownlinkMessage& message) {
   has_session_update_ |= message.has_sync_reply();
+  if (const proto::Chunk& chunk = message.chunk(); state_monitor_ && chunk.has_policy_state()) {
+    state_monitor_->record_model_version(PlanSequence{chunk.sequence()},
+                                         chunk.policy_state().model_version_hash());
+  }
   if (state_monitor_ && (is_input_fault(message.go_local().reason()) ||
                          message.sync_reply().has_operator_command())) {
     state_monitor_->handle_state_loss();

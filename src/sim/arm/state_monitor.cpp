@@ -52,6 +52,7 @@ std::optional<std::string> StateMonitor::check_tick(RobotTime now, const TickOut
   }
   // The bound is rounded as the output is, which matters after a new boot count.
   if (!started_chunks_.empty() && started_chunks_[0].time < output.observation_time &&
+      started_chunks_[0].sequence >= version_sequence_ &&
       (gap == 0 ||
        gap > static_cast<float>(output.sequence.value - started_chunks_[0].sequence.value))) {
     return report(fmt::format("was computed without the state of sequence={}, which had run",

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "fleetbrain/robot_types.h"
 #include "sim/scenario/scenario.h"
@@ -20,6 +22,12 @@ class StateMonitor {
   std::optional<std::string> check_tick(RobotTime now, const TickOutput& output);
   // The robot may discard its state after the policy has refused its input, or in a takeover.
   void handle_state_loss() { started_chunks_.clear(); }
+  // For each received chunk with a state. Another model version starts without one.
+  void record_model_version(PlanSequence sequence, std::uint32_t version_hash) {
+    if (std::exchange(version_hash_, version_hash) != version_hash) {
+      version_sequence_ = std::max(version_sequence_, sequence);
+    }
+  }
 
  private:
   struct StartedChunk {
@@ -30,6 +38,8 @@ class StateMonitor {
   Duration max_cache_age_;
   std::deque<StartedChunk> started_chunks_;  // Of the open attempt.
   float attempt_token_ = 0;
+  std::uint32_t version_hash_ = 0;
+  PlanSequence version_sequence_;  // Of the first chunk with that version.
   PlanSequence checked_sequence_;
   PlanSequence reported_sequence_;
 };
