@@ -5,3 +5,70 @@
 Does `scenarios/limits/edge_cloud.toml` hold at full size with real processes, with brains that join and leave by themselves, and where
 does its time go? One 32-core host had 1.6% late ticks with a tenth of its arms. The fleet has 13 partitions of at most 400 arms, and about 60
 brains at the start, so the smallest cluster with slack has 13 machines for the arms and 30 for the brains.
+
+## The run
+
+Seed 11 at commit 8105f5bb, once, on 43 virtual machines of 3 cores on shared hosts, joined by a user-space tunnel at MTU 1,500. It preceded the robot's rule to leave
+a lossy path. The model is a timed wait, and the WAN is emulated. **It missed five of eight limits, and violated P4 once and P5 twice.** All 90,204 picks were saved once,
+no other promise was violated, and brains joined and left as the autoscaler asked.
+
+| | Limit | Machines | Virtual time, same commit, seed 13 |
+|---|---|---|---|
+| Avoidable fallback of working arms, ppm | 25 | **1,666** | 15.6 |
+| At the worst site | 100 | **3,035** | 19.7 |
+| Their rate, Hz | 8.8 | **7.72** | 8.99 |
+| Worst site's picks in 10 s | 80% | **36%** | 86% |
+| Failover p99, ms | 650 | **933** | 542 |
+| Workers | 450 | 431 | 431 |
+| Chunks from home | 50% | 69% | 65% |
+| Late ticks | | 5.7% | 0 |
+
+## Where the time goes
+
+In ms, for working arms. The limit is an estimate for a chunk from the home zone: half of the Wi-Fi round trip with its mean jitter, and the mean batch that the run had.
+
+| Part | p50 | p90 | p99 | Last | Virtual p50 / p99 | Limit, p50 |
+|---|---|---|---|---|---|---|
+| Uplink | 15 | 38 | 63 | 510 | 8.2 / 39 | 6 |
+| Decoding stage | 1.6 | 7.2 | 51 | 441 | 0 / 0 | 0 |
+| Queue | 8.5 | 30 | 78 | 317 | 7.4 / 48 | 0 |
+| Model | 81 | 104 | 122 | 510 | 80 / 115 | 80 |
+| Downlink | 12 | 35 | 60 | 652 | 5.5 / 36 | 6 |
+| Observation to arrival | 124 | 180 | 258 | 685 | 108 / 192 | 92 |
+| Arrival to start | 40 | 113 | 222 | 710 | 21 / 43 | 3 |
+
+| Phase, ms | Half | 90% | 99% | Last | Virtual, half / last |
+|---|---|---|---|---|---|
+| Power-on to the first chunk | 625 | 942 | 1,092 | 1,487 | 557 / 1,210 |
+| WAN lost to the next owner's first chunk | 461 | 667 | 949 | 1,095 | 322 / 637 |
+| Owner killed to the same | 358 | 599 | 827 | 897 | 320 / 469 |
+| End of a further brain's warm-up to its first chunk | 884 | 3,680 | | 6,592 | 306 / 7,303 |
+
+The last row includes brains that no site needed yet. The largest gap to virtual time is the margin before a chunk starts, which follows the jitter that the robots measure.
+
+| Of 3 cores, median and maximum | Steal | Idle | User | Kernel | `fleetbrain` | `fleetsim` | Mbit/s |
+|---|---|---|---|---|---|---|---|
+| 30 brain machines | 0.55, 1.70 | 1.56, 2.45 | 0.26, 0.50 | 0.61, 0.98 | 0.37, 0.79 | 0.03, 0.08 | 101, 229 |
+| 13 arm machines | 0.22, 1.59 | 0.46, 0.89 | 0.76, 0.95 | 1.31, 1.44 | | 1.11, 1.29 | 150, 185 |
+
+All brains together took 11.7 cores, or 416 us a chunk, and the largest had 84 MiB. The arms took 14.5 cores. The tunnel and the kernel took more than both.
+
+## Why the last ones were last
+
+Seven brain machines and one arm machine lost 1.2-1.7 cores to other tenants of their hosts. All seven had edge brains, and no idle time to spare: 0.3-1.1 cores.
+
+| Miss | Trace |
+|---|---|
+| P4, 5.7 s | The arm ran on that arm machine, which had 1.4-1.9 cores of steal and 0.1 idle at the time. It skipped many ticks. Five brains in turn answered its requests after 0.4-0.8 s, each with a refusal |
+| P5, twice | Both on brain 0, whose machine had 1.4 cores of steal, stalls above 50 ms in 48 of 120 s, and dropped 427 datagrams |
+| Fallback | It is spread over the whole run, and not tied to the faults. Brains 0, 1, 10, 12 and 13, on three machines with 1.0-1.7 cores of steal, owned the arms of 35% of it, and are among the eight slowest |
+| Picks | The largest site saved 1,115 picks in one window, and caught up in the next. The 99th percentile of a save was 7 s. Brain 0's machine waited for ledger syncs 80% of the time. Whether that brain led the site was not traced |
+| Rate | Not traced arm by arm. The worst site had 5.9 Hz |
+
+So the run shows what stalled machines cost, and does not show whether the targets hold on quiet ones. Two things in the product add to it, and are open:
+
+- Placement counts a brain's workers, and not its machine's stalls, so the stalled brains kept most of their arms.
+- A ledger's leader on a slow disk or machine stays the leader.
+
+The load generator added to it too. It sized its processes by the frames' bytes as JPEG, and so ran 80 processes of about 50 arms, not the 13 that the question assumes. It now counts
+the bytes of video, which gives about a third as many. That gain has not been measured. A further run needs a machine for each edge brain, and twice the machines for the arms.

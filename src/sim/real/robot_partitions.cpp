@@ -22,7 +22,10 @@ double get_max_partition_size(const Scenario& scenario) {
   double packet_rate = 0;
   for (const std::string& pool : list_pool_names(scenario)) {
     const ControlSettings& control = get_pool_control(scenario, pool);
-    const std::size_t packets_per_chunk = control.observation_bytes / kMaxPacketBytes + 2;
+    const double wire_bytes = control.observation_bytes *
+                              (control.codec == Codec::kVideo ? control.inter_frame_ratio : 1);
+    const std::size_t packets_per_chunk =
+        static_cast<std::size_t>(wire_bytes) / kMaxPacketBytes + 2;
     packet_rate = std::max(packet_rate, control.rate_hz * static_cast<double>(packets_per_chunk));
   }
   return std::clamp(kMaxPacketsPerSecond / packet_rate, kMinArmsPerPartition, kMaxArmsPerPartition);

@@ -22,6 +22,14 @@ TEST(RobotPartitionsTest, DividesEachSiteEvenlyWithItsJoiningRobots) {
   EXPECT_THAT(assign_partitions(scenario, divide_robots(scenario), 2), ElementsAre(1, 0, 1, 0));
 }
 
+TEST(RobotPartitionsTest, CountsTheBytesOfVideoOnTheWire) {
+  Scenario scenario{.sites = {{"north", 120}}};
+  scenario.control.observation_bytes = 20'000;
+  EXPECT_THAT(get_partition_sizes(scenario), ElementsAre(40, 40, 40));
+  scenario.control.codec = Codec::kVideo;
+  EXPECT_THAT(get_partition_sizes(scenario), ElementsAre(120));
+}
+
 TEST(RobotPartitionsTest, KeepsAnAccessPointWithLimitedAirtimeWhole) {
   Scenario scenario{.sites = {{"north", 60, 25}}};
   scenario.control.observation_bytes = 65536;
