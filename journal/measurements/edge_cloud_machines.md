@@ -51,7 +51,7 @@ The last row includes brains that no site needed yet. The largest gap to virtual
 | 30 brain machines | 0.55, 1.70 | 1.56, 2.45 | 0.26, 0.50 | 0.61, 0.98 | 0.37, 0.79 | 0.03, 0.08 | 101, 229 |
 | 13 arm machines | 0.22, 1.59 | 0.46, 0.89 | 0.76, 0.95 | 1.31, 1.44 | | 1.11, 1.29 | 150, 185 |
 
-All brains together took 11.7 cores, or 416 us a chunk, and the largest had 84 MiB. The arms took 14.5 cores. The tunnel and the kernel took more than both.
+All brains together took 11.7 cores, or 416 us a chunk, and the largest had 84 MiB. The arms took 14.5 cores. The tunnel and the kernel took about as much as both.
 
 ## Why the last ones were last
 
@@ -59,10 +59,10 @@ Seven brain machines and one arm machine lost 1.2-1.7 cores to other tenants of 
 
 | Miss | Trace |
 |---|---|
-| P4, 5.7 s | The arm ran on that arm machine, which had 1.4-1.9 cores of steal and 0.1 idle at the time. It skipped many ticks. Five brains in turn answered its requests after 0.4-0.8 s, each with a refusal |
+| P4, 5.7 s | The arm ran on that arm machine, which had 1.4-1.9 cores of steal and 0.1 idle at the time. It skipped many ticks. Four brains in turn answered its requests after 0.4-0.8 s, each with a refusal |
 | P5, twice | Both on brain 0, whose machine had 1.4 cores of steal, stalls above 50 ms in 48 of 120 s, and dropped 427 datagrams |
 | Fallback | It is spread over the whole run, and not tied to the faults. Brains 0, 1, 10, 12 and 13, on three machines with 1.0-1.7 cores of steal, owned the arms of 35% of it, and are among the eight slowest |
-| Picks | The largest site saved 1,115 picks in one window, and caught up in the next. The 99th percentile of a save was 7 s. Brain 0's machine waited for ledger syncs 80% of the time. Whether that brain led the site was not traced |
+| Picks | The largest site fell behind in one window, and caught up later. The 99th percentile of a save was 7 s. Brain 0's machine waited for ledger syncs 80% of the time. Whether that brain led the site was not traced |
 | Rate | Not traced arm by arm. The worst site had 5.9 Hz |
 
 So the run shows what stalled machines cost, and does not show whether the targets hold on quiet ones. Two things in the product add to it, and are open:
