@@ -126,3 +126,63 @@ The arm machines are as before.
 Each of those five obstacles now has a change: a robot discounts its own stalls, batches and phases are even, and the waits of a boot and a
 failover are shorter. The receive path has new threads. One host cannot carry this fleet's packets, and virtual time has no tunnel or steal
 time. Do 25 ppm for working arms and 19 kB at p10 hold on the same 90 machines' sizes, with the same three seeds?
+
+## Commit 8105f5bb
+
+**No promise was violated, and all 99,865 picks were saved once. The targets for fallback and frames were missed, by more than before.** These were again other machines, and they lost
+four times as much CPU time to other guests. The two commits did not alternate, so the runs do not show which is better.
+
+| Figure | 0961f618 | This commit | Virtual time, seeds 201-203 | Target |
+|---|---|---|---|---|
+| Avoidable fallback, ppm | 346; 70; 94 | 121; 185; 287 | 2-3 | 25 |
+| Of working arms | 274; 24; 46 | 78; 157; 239 | 1-3 | 25 |
+| Their rate, Hz | 9.75; 9.78; 9.78 | 9.98; 9.98; 9.93 | 10.0 | 9.75 |
+| Their frame at p10, kB of 20 | 16.9; 17.6; 15.1 | 12.1; 12.3; 9.5 | 20 | 19 |
+| Their plan age at p99, ms | 343; 271; 274 | 306; 311; 366 | 218-219 | 230 |
+| Failover at p99, ms | 773; 571; 716 | 693; 1,060; 1,009 | 320-337 | 400 |
+| Longest recovery, ms | 788; 578; 580 | 762; 616; 1,009 | 282-355 | 500 |
+| Cold start, ms | 985; 977; 1,149 | 795; 912; 1,080 | 859-1,082 | 800 |
+| Late ticks | 1.07%; 0.54%; 0.53% | 1.71%; 1.63%; 2.81% | 0 | |
+
+| Phase, ms | p50 | p90 | p99 | Last | Limit, p50 |
+|---|---|---|---|---|---|
+| Working arms: observation to arrival | 86; 83; 87 | 115; 113; 120 | 154; 155; 170 | 674; 676; 674 | 56 |
+| Of that: uplink | 13; 13; 13 | 19; 19; 21 | 36; 36; 46 | 374; 390; 426 | 9 |
+| Queue | 11; 11; 12 | 25; 24; 26 | 41; 41; 45 | 377; 205; 298 | 0 |
+| Model | 50; 48; 50 | 69; 67; 70 | 90; 90; 94 | 290; 183; 234 | 38 |
+| Downlink | 9; 9; 9 | 16; 15; 17 | 31; 30; 39 | 665; 665; 665 | 9 |
+| Working arms: arrival to start | 28; 27; 30 | 56; 54; 72 | 113; 107; 164 | 693; 639; 712 | 3 |
+| Power-on to the first grant | 212; 209; 254 | 355; 358; 550 | 470; 510; 728 | 582; 714; 810 | 23 |
+| Power-on to the first chunk | 321; 316; 365 | 468; 473; 657 | 589; 623; 841 | 697; 821; 1,024 | 65 |
+| Link back to the first chunk | 209; 198; 225 | 347; 330; 407 | 513; 480; 508 | 544; 533; 715 | 106 |
+| Owner killed to the next owner's first chunk | 308; 335; 399 | 539; 549; 655 | | 693; 604; 1,009 | 162 |
+| The same for a paused owner | 271; 679; 313 | 369; 925; 645 | | 693; 1,060; 802 | 162 |
+
+| Seed 2 | Brain machines: p50 | p90 | Highest | Arm machines: p50 | p90 | Highest |
+|---|---|---|---|---|---|---|
+| Workers in the model, % of the time | 82 | 84 | 84 | | | |
+| Mean batch size | 2.5 | 3.0 | 3.5 | | | |
+| Ledger syncs, % of the time | 10 | 41 | 70 | | | |
+| Cores: the product or the arms, with system calls | 0.31 | 0.44 | 0.67 | 0.56 | 0.70 | 0.79 |
+| Cores: the tunnel, the kernel and the sampler | 0.66 | 0.84 | 1.08 | 0.49 | 0.88 | 1.09 |
+| Cores: stolen by the host | **0.36** | 1.14 | 1.35 | **0.41** | 1.10 | 1.71 |
+| Cores: idle | 1.58 | 2.15 | 2.34 | 1.19 | 1.56 | 2.21 |
+| Longest stall, ms | 12 | 75 | 122 | 12 | 31 | 67 |
+
+**Frames follow the path's noise.** Each row is the 100 arms of one machine in seed 2. The downlink's excess is over each arm's minimum; the emulated jitter alone gives a median of 0.7-1.4 ms.
+
+| Late ticks | Downlink's excess, ms: p50 | p90 | p99 | Frame at p10, kB | In the first 5 s | In the last 5 s |
+|---|---|---|---|---|---|---|
+| 0% | 1.5 | 4.5 | 12 | 20.0 | 11.8 | 20.0 |
+| 0.07% | 2.0 | 5.3 | 12 | 16.3 | 10.8 | 20.0 |
+| 0.29% | 2.4 | 6.7 | 17 | 13.6 | 10.0 | 20.0 |
+| 1.4% | 2.7 | 8.8 | 22 | 8.6 | 7.8 | 13.6 |
+| 3.0% | 3.2 | 10 | 26 | 7.2 | 6.6 | 9.1 |
+| 7.3% | 5.8 | 16 | 33 | 7.0 | 5.7 | 17.3 |
+
+| What stands in the way | Measurement |
+|---|---|
+| Frames: noise stops the slow start | A machine without late ticks also starts at 11.8 kB, so the arms' own stalls are not the cause. A mean delay above 1 ms slows the recovery, because a contended cell shows no more before it collapses. The level then falls only by its integral term, which takes most of the run. [A noise floor](../decisions/link/jitter_and_congestion.md#stalls-of-a-host) was added afterwards, and has not run on machines |
+| Fallback after the access point's return, and after the kill and the pause | 54%, 33% and 39% of the avoidable ticks that ran. Probably the same cause: an arm that sees a queue probes slowly and adds 90 ms of margin. Its histories do not record that state |
+| Fallback without a fault | 11%, 49% and 39%. In seeds 2 and 3, 86% and 63% of it start within two half-seconds, and 43% and 58% belong to the quarter of the machines with the most late ticks. Which process stalled then was not found |
+| Plan age | The wait from a chunk's arrival to its start is 107-164 ms at p99, against 63-154 before. The margins follow the measured delay |

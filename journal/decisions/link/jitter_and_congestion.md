@@ -90,3 +90,32 @@ Means of seeds 1-8, avoidable ppm.
 The ledger's silence in a later boot no longer counts as an outage; it was not measured alone. The margin of nine jitters was not ported, because 0.4.0
 adds one jitter on a lossy link instead. Nor were the continuous early probes and the bounds of 1 s on a stall, which
 [had to be undone](../../bugs/0.4.0/bug_slow_recovery_on_long_routes.md) once. [The budget for probes](../../open/limit_collapsed_cells.md) is open.
+
+## Stalls of a host
+
+On separate machines, the quarter of the arms with the most late ticks sent 10 kB of 20 at p10. `benchmarks/wifi/measure_host_stalls.py` reproduces that with stalls of
+8-60 ms. Each cell is the frame at p10 in kB, from one run.
+
+| Stalls of | Before | The emulator corrected | Own stalls discounted | Both |
+|---|---|---|---|---|
+| The robots' real processes, 2 a second | 10.0 | 12.3 | 11.3; 13.9 | **20.0** |
+| The robots, virtual time, 5 a second | 8.1 | | | |
+| The same, 10 a second | 5.0 | | 20.0 | |
+| The brains, virtual time, 2 to 10 a second | 20.0 | | | |
+| The path, virtual time, 2, 5 and 10 a second | 20.0; 15.5; 9.5 | | 9.5 at 10 | |
+
+- **The robot's own stalls** show as gaps between its ticks. Kernel timestamps would miss a stalled virtual machine. A sample that overlaps a gap counts as the value nearest to the mean that the
+  gap leaves possible, so a longer queue still shows.
+- **The link emulator** dated packets that it read after a stall to the stall's middle, so some skipped their delay. One such reply lowered the base delay by 3 ms for 30 s.
+  Virtual time does not have this fault, which is why it needed more stalls.
+- **A brain's stall** is part of its hold time, because it reads kernel timestamps.
+- **The median of three samples** gave 20 kB with 10 stalls of the path a second, but [cost contended cells their limits](recovery_tails.md#what-failed).
+
+The [next run on machines](../../measurements/busy_fleet.md#commit-8105f5bb) showed a second kind: a path that adds 1-3 ms to most packets. The delay of the first 3 s, which a robot measures near its
+minimum demand, no longer slows the recovery. A temporary patch stalled the virtual path for 5 ms in a share of the time, and for 30 ms in a tenth of that share. Seeds 1 and 2:
+
+| Noise floor | p10, kB, at a share of 30% | At 60% | `contended_cameras`, mean of 4 seeds |
+|---|---|---|---|
+| None | 14.4; 12.4 | 8.2; 7.0 | 120 ppm, 8.04 Hz |
+| The mean while the size is at its minimum | 20; 20 | 10.5; 8.9 | 225 ppm, 7.75 Hz: it includes the cell's own queue |
+| **The mean of the first 3 s** | 15.2; 20 | 9.4; 11.1 | 161 ppm, 8.04 Hz |
