@@ -183,7 +183,8 @@ TEST(AttachmentOrderTest, ChunkKeepsItsAttachmentsWhenALaterBootsComputationStar
   AttachmentChain chain;
   chain.record_chunk({.sequence = PlanSequence{5}}, {{}, {}, "a"});
   PolicyInput input;
-  ASSERT_TRUE(chain.resolve_state({.plan_sequence = PlanSequence{9}}, PlanSequence{9}, input));
+  ASSERT_TRUE(chain.resolve_state({.plan_sequence = PlanSequence{9}}, PlanSequence{9},
+                                  /*model_version_hash=*/0, input));
   proto::Chunk message;
   chain.encode_attachments(PlanSequence{5}, message);
   EXPECT_EQ(message.policy_state().data(), "a");
