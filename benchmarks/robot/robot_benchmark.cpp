@@ -37,6 +37,7 @@ void capture_scene(std::size_t observation_bytes, std::vector<Tensor>& tensors) 
   toy_arm::encode_scene({.bin = {1, side, 0.6}, .is_holding = true}, tensors[0]);
   tensors[1].name = "camera";
   tensors[1].data.resize(observation_bytes);
+  tensors[1].capture_time = read_robot_clock();
 }
 
 class TickMeter {

@@ -1,7 +1,8 @@
 # Recording and replay
 
 A failed pick left an outcome and a reason, but not what the policy saw or what the arm did. The figures of the chosen
-design are in [the manual](../docs/recording.md#cost). Options without a figure were rejected on paper, and not built.
+design are in [the manual](../../../docs/recording.md#cost). The first two sections and that on a shared directory
+were measured on the first version, commit 1cf4112a. Options without a figure were rejected on paper, and not built.
 
 ## Off the tick
 
@@ -43,27 +44,41 @@ A system test compares each exact input, field by field, with what the worker lo
 file that starts in mid-motion. In the benchmark, 3,595 of 3,596 inputs were exact, and each of those reproduced its chunk's
 positions bit for bit. The other one was flagged by its hash, and its cause was not traced.
 
-## A slowed arm
+## Video
 
-Found by reading: the replay scaled a slowed arm's input as the brain does, called it exact, and compared the policy's chunk
-with the stretched one, so an unchanged policy differed. It also gave the policy the robot's limits in place of the pool's.
+A file starts in the middle of a stream, whose first frames refer to pictures from before it.
 
 | Option | Result |
 |---|---|
-| Derive the scale again in the replay | It depends on the previous chunk's ramp, and so on the policy's own plan, which is not recorded |
-| Send the policy's chunk as well | Doubles each chunk on the air |
-| **The summary carries the scale, and the reader undoes it** | Chosen. 5 bytes, only below full speed. A constant scale leaves the positions bit for bit; a chunk with a ramp is flagged as approximate |
+| Record the JPEG that the runtime has made anyway | A replay would get other pixels than the policy did |
+| Send a key frame now and then | Recording would cost airtime |
+| Keep each request's reference in the history | Three VGA cameras take 1.4 MB a request, which leaves 2.3 s of history |
+| **Keep the references that cross a checkpoint, every 0.5 s, and write those that the file cannot give** | Chosen. A file has one to four pictures, and loses at most its first 0.5 s |
 
-A robot learns the pool's joints from one refusal at its start, so the recorder keeps that message for every later file.
-Each replay test now also runs on an arm with 80% of the velocity whose scale drops to 0.41 in mid-pick.
+The JPEG is recorded too, as a preview, because a viewer cannot follow these references. The replay decodes requests without a chunk as well, since a later frame can refer to one.
+
+## Actions and caches
+
+`Chunk.from_actions` is spliced by the brain, so the replayed chunk goes back to the child process before it is compared. A two-stage policy
+would have found an empty cache, and one that was refreshed for each input would differ. The summary therefore has the cache's id and age.
+
+## Finding a task
+
+The ledger does not know the files, and a robot may upload them days later. A name has 64 bits of the task id's hash, so a search
+opens no file, and `task trace` can print the pattern. Two failures within a second first shared a file, which only the first task would have found.
+
+## LeRobot
+
+The rows are on a fixed grid, each with the newest answered request's images, as LeRobot's own recorder takes the newest frame. Each episode has its
+own files, which both versions allow, so they share one writer. LeRobot could not be installed. The layout was taken from its source at 02e83cc3.
 
 ## A shared directory
 
 The writer lists the directory for each MiB, and read every file's size before it matched the name. Beside 100,000 files of
 other robots, `save_recording()` took 1.42 s until its file, against 1.10 s in an empty directory; 1 s of that is by design.
-Matching first gives 1.21 s (medians of 3, at a load average above 60). `set_speed_scale` takes under 1 us.
+Matching first gives 1.21 s (medians of 3, at a load average above 60).
 
 ## A failure that is a doubt
 
 The gate turns `kFailed` into `kUnknown` while the fingers tighten on an item, so the trigger comes from the gate and not from
-the caller's argument. Two tests of this failed, both wrongly: tightening needs a contact, and an undeclared sensor shows one only after 0.5 s.
+the caller's argument, and waits for the ticks in which the gate decides. Two tests of this failed, both wrongly: tightening needs a contact, and an undeclared sensor shows one only after 0.5 s.
