@@ -195,6 +195,7 @@ void SocketDriver::receive_batch(std::size_t max_count, bool is_selective,
       shard_datagrams_[index].push_back(&datagram);
     }
   }
+  std::uint64_t skipped_count = 0;
   // The time of the system call is divided evenly among the packets.
   const Duration packet_time =
       (now - start_time) / std::max<std::int64_t>(std::ssize(datagrams), 1);
@@ -207,7 +208,10 @@ void SocketDriver::receive_batch(std::size_t max_count, bool is_selective,
       const std::int64_t bulk_count = bulk_counts[index];
       const BrainTime shard_start_time = bulk_count > 0 ? read_brain_clock() : now;
       for (const ReceivedDatagram* datagram : own_datagrams) {
-        shard.receive_packet(now, *datagram, settings, inbox);
+        const PacketOutcome outcome = shard.receive_packet(now, *datagram, settings, inbox);
+        if (outcome == PacketOutcome::kSkipped && !is_bulk_packet(datagram->packet)) {
+          ++skipped_count;
+        }
       }
       if (bulk_count > 0) {
         result.has_bulk_packet = true;
@@ -217,6 +221,7 @@ void SocketDriver::receive_batch(std::size_t max_count, bool is_selective,
     });
     own_datagrams.clear();
   }
+  discarded_count_ += skipped_count;
 }
 
 void SocketDriver::finish_work(BrainTime start_time) {
