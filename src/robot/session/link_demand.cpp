@@ -58,8 +58,8 @@ void LinkDemand::update_limits(const proto::RequestSchedule& schedule, double le
 }
 
 double LinkDemand::get_target_factor(double level) const {
-  const double exponent = std::clamp(level - kIdleLevel + 0.5, 0.0, full_size_level_ - kIdleLevel);
-  return std::pow(kVideoTargetFactor, exponent);
+  return has_video_ ? std::pow(kVideoTargetFactor, std::clamp(level - kIdleLevel + 0.5, 0.0, 1.0))
+                    : 1;
 }
 
 bool LinkDemand::limits_large_requests(double level) const {
@@ -87,8 +87,8 @@ Duration LinkDemand::get_period(double level, Activity activity) const {
 
 std::size_t LinkDemand::get_observation_budget(double level, Activity activity,
                                                double max_bytes) const {
-  const double exponent =
-      activity == Activity::kActive ? level - full_size_level_ : level / kIdleLevel * size_range_;
+  const double exponent = activity == Activity::kActive ? level - get_full_size_level()
+                                                        : level / kIdleLevel * size_range_;
   const double bytes = std::min(nominal_bytes_ * std::exp2(-std::max(exponent, 0.0)), max_bytes);
   return static_cast<std::size_t>(
       std::llround(std::min(std::max({bytes, min_bytes_, 1.0}), nominal_bytes_)));
@@ -99,7 +99,7 @@ void LinkDemand::fill_report(double level, double max_bytes, proto::LinkReport& 
       static_cast<double>(get_observation_budget(level, Activity::kActive, max_bytes));
   const Duration period = std::max(get_period(level, Activity::kActive), nominal_period_);
   // The values of LinkDegradation count the thresholds below the level.
-  const auto thresholds = {0.0, full_size_level_, get_full_rate_level(), get_shedding_level()};
+  const auto thresholds = {0.0, get_full_size_level(), get_full_rate_level(), get_shedding_level()};
   report.set_degradation(static_cast<proto::LinkDegradation>(
       std::ranges::count_if(thresholds, [&](double threshold) { return level > threshold; })));
   report.set_rate_reduction_percent(

@@ -31,7 +31,7 @@ class LinkDemand {
   // Takes the nominal and minimum rates from the owner.
   void update_limits(const proto::RequestSchedule& schedule, double level);
 
-  void set_video(bool has_video) { full_size_level_ = kIdleLevel + (has_video ? 1 : 0); }
+  void set_video(bool has_video) { has_video_ = has_video; }
 
   // Multiplies the target of the queueing delay. VideoControl bounds a queue of video, whose small
   // frames gain little from a lower quality, so the size falls only for a longer queue.
@@ -47,7 +47,7 @@ class LinkDemand {
 
   // Whether the level determines the airtime of large requests of active robots.
   [[nodiscard]] bool limits_large_requests(double level) const;
-  [[nodiscard]] double get_min_size_level() const { return full_size_level_ + size_range_; }
+  [[nodiscard]] double get_min_size_level() const { return get_full_size_level() + size_range_; }
   [[nodiscard]] double get_full_rate_level() const {
     return get_min_size_level() + std::min(size_range_, 1.0);
   }
@@ -56,9 +56,13 @@ class LinkDemand {
   [[nodiscard]] double get_max_level() const { return get_shedding_level() + 2; }
 
  private:
+  [[nodiscard]] double get_full_size_level() const {
+    return kIdleLevel + (has_video_ ? std::min(size_range_, 1.0) : 0);
+  }
+
   double nominal_bytes_;
   double min_bytes_;
-  double full_size_level_ = kIdleLevel;
+  bool has_video_ = false;
   double size_range_;  // In units of the level.
   Duration horizon_;
   Duration nominal_period_;

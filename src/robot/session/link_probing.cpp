@@ -51,15 +51,13 @@ Duration LinkController::get_min_probe_interval() const {
   return std::max(std::min(interval, kMaxProbeInterval), excess_round_trip);
 }
 
-// A round of probes takes less airtime than a request, so a robot that had its full rate before the
-// outage may send them at that rate.
+// A round of probes takes less airtime than a frame, so in an outage it may replace each one.
 Duration LinkController::get_min_round_interval() const {
-  if (is_video_outage() && activity_ == Activity::kActive &&
-      level_ < demand_.get_full_rate_level()) {
-    return std::max(demand_.get_nominal_period(),
+  if (is_video_outage() && !is_held_ && level_ < demand_.get_full_rate_level()) {
+    return std::max(std::min(demand_.get_period(level_, activity_), kMaxProbeInterval),
                     2 * std::min(delays_.get_newest(), delays_.get_mean()));
   }
-  // Such a cell shows no queue until it is almost full, and then probes alone can stall it. Any
+  // A cell of video shows no queue until it is almost full, and then probes alone can stall it. Any
   // brain's reply restores the fast rounds that detect a failed owner.
   const bool is_unanswered = video_.is_active() && probe_time_;
   return std::max(get_min_probe_interval(), is_unanswered ? kGapProbeInterval : 0ns);
