@@ -64,7 +64,10 @@ Duration LinkController::get_min_round_interval() const {
 }
 
 Duration LinkController::get_min_seed_probe_interval(RobotTime now) const {
-  return (is_stalled(now) || is_video_outage() ? 4 : 2) * get_min_probe_interval();
+  if (is_video_outage() || video_.is_returning(now)) {
+    return 4 * kMaxProbeInterval;
+  }
+  return (is_stalled(now) ? 4 : 2) * get_min_probe_interval();
 }
 
 }  // namespace fleetbrain

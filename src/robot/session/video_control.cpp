@@ -16,7 +16,7 @@ constexpr double kMinWireFraction = 0.2;
 // The first frame after an outage costs as much as a key frame. At this fraction of the quality, it
 // is no larger than the frames before the outage.
 constexpr double kFirstSizeFraction = 0.4;
-// For each reply. A rise of the quality costs as much as that part of a key frame.
+// For each timely chunk. A rise of the quality costs as much as that part of a key frame.
 constexpr double kSizeGrowthFactor = 1.25;
 // After an outage, robots that have a chunk leave the link to the others for this long.
 constexpr Duration kReturnTime = 250ms;
@@ -76,7 +76,15 @@ void VideoControl::record_downlink(RobotTime now, const proto::DownlinkMessage& 
     unanswered_frames_.clear();
   }
   if (message.has_chunk()) {
-    record_reply(message.chunk().sequence(), message.chunk().schedule());
+    const proto::Chunk& chunk = message.chunk();
+    const auto frame =
+        std::ranges::find(unanswered_frames_, chunk.sequence(), &SentFrame::sequence);
+    if (!is_active_ || chunk.is_hold() ||
+        (frame != unanswered_frames_.end() &&
+         now - frame->send_time <= Duration{chunk.start_delay_ns()})) {
+      size_fraction_ = std::min(size_fraction_ * kSizeGrowthFactor, 1.0);
+    }
+    record_reply(chunk.sequence(), chunk.schedule());
   } else if (message.has_go_local()) {
     record_reply(message.go_local().sequence(), message.go_local().schedule());
   } else if (const proto::ProbeReply& reply = message.probe_reply();
@@ -93,7 +101,10 @@ void VideoControl::record_reply(std::uint64_t sequence, const proto::RequestSche
   hold_time_ = 1ms * schedule.planned_hold_time_ms();
   std::erase_if(unanswered_frames_,
                 [&](const SentFrame& frame) { return frame.sequence <= sequence; });
-  size_fraction_ = std::min(size_fraction_ * kSizeGrowthFactor, 1.0);
+}
+
+bool VideoControl::is_returning(RobotTime now) const {
+  return now < outage_end_time_ + kReturnTime;
 }
 
 bool VideoControl::is_traffic_rising() const {

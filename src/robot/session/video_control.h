@@ -21,7 +21,9 @@ class VideoControl {
 
   // The newest observation was video.
   [[nodiscard]] bool is_active() const { return is_active_; }
-  // The robot has had a reply since an outage, and the cell's traffic is still rising.
+  // An outage has just ended, and other robots may still wait for their first chunk.
+  [[nodiscard]] bool is_returning(RobotTime now) const;
+  // The robot has had a timely chunk since an outage, and the cell's traffic is still rising.
   [[nodiscard]] bool is_traffic_rising() const;
   // The largest byte budget whose frames take `wire_bytes`.
   [[nodiscard]] double convert_to_budget(double wire_bytes) const;

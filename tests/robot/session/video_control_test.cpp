@@ -64,16 +64,30 @@ TEST_F(VideoControlTest, LossOrANewOwnerEndsTheWait) {
   EXPECT_FALSE(is_delayed(100ms));
 }
 
-TEST_F(VideoControlTest, QualityStartsLowAfterAnOutageAndReturnsWithinFiveReplies) {
+TEST_F(VideoControlTest, QualityStartsLowAfterAnOutageAndReturnsWithFiveTimelyChunks) {
   receive_probe_reply(0, /*ends_outage=*/true);
   EXPECT_EQ(control.limit_budget(30'000), 12'000);
   EXPECT_TRUE(is_delayed(100ms));
+  send_request(6000);
+  now += 1ms;
+  receive_chunk();
+  EXPECT_EQ(control.limit_budget(30'000), 12'000);
   for (int index = 0; index < 5; ++index) {
     EXPECT_EQ(control.is_traffic_rising(), index > 0);
+    send_request(6000);
     receive_chunk();
   }
   EXPECT_EQ(control.limit_budget(30'000), 30'000);
   EXPECT_FALSE(control.is_traffic_rising());
+}
+
+TEST_F(VideoControlTest, QualityAlsoReturnsWithAnOwnerThatGetsJpeg) {
+  receive_probe_reply(0, /*ends_outage=*/true);
+  for (int index = 0; index < 5; ++index) {
+    send_request(12'000, /*has_frame=*/false);
+    receive_chunk();
+  }
+  EXPECT_EQ(control.limit_budget(30'000), 30'000);
 }
 
 TEST_F(VideoControlTest, JpegIsNeverLimited) {
