@@ -33,7 +33,8 @@ Duration DelayHistory::limit_rise(Duration delay, Duration max_rise) {
 }
 
 void DelayHistory::add_sample(Duration elapsed, Duration delay, Duration jitter) {
-  if ((sampled_time_ += elapsed) < kNoiseFloorTime) {
+  sampled_time_ += elapsed;
+  if (sampled_time_ < kNoiseFloorTime) {
     initial_sum_ += delay;
     ++initial_count_;
   }
