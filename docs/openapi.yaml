@@ -1541,10 +1541,11 @@ components:
         announcement:
           type: [object, "null"]
           description: What a joined brain states about itself. Null for a listed one.
-          required: [rack, version, digests]
+          required: [rack, version, reloads, digests]
           properties:
             rack: {type: integer}
             version: {type: string}
+            reloads: {type: integer, description: Successful ones since its start}
             digests:
               type: object
               description: Of the shared files that it has loaded, by name.

@@ -69,6 +69,7 @@ void write_brain(JsonWriter& writer, const proto::BrainSummary& brain) {
     writer.begin_object("announcement")
         .add_number("rack", announcement.rack())
         .add_string("version", announcement.version())
+        .add_number("reloads", announcement.reload_count())
         .begin_object("digests");
     for (const auto& [file_name, digest] :
          std::map(announcement.digests().begin(), announcement.digests().end())) {

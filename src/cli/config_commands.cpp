@@ -119,9 +119,10 @@ Result<> check_reload(const Result<Json>& status, FileDigests& expected_digests)
   return {};
 }
 
-// Joined brains poll the listed ones. Waits until each has loaded `expected_digests` or has left,
-// and adds the others to `failures`. Returns the number of joined brains.
+// Joined brains poll the listed ones. Waits until each has `expected_digests`, and has reloaded
+// since `earlier_brains` or left. Adds the others to `failures`, and returns the number of all.
 Result<std::size_t> wait_for_joined_brains(const GlobalOptions& options, const ConfigFile& config,
+                                           const Json& earlier_brains,
                                            FileDigests& expected_digests, Json& failures) {
   // One poll can go to a listed brain that has stopped answering.
   const BrainTime deadline = read_brain_clock() + 4 * kClusterPollInterval;
@@ -131,7 +132,10 @@ Result<std::size_t> wait_for_joined_brains(const GlobalOptions& options, const C
     Json pending = Json::array();
     for (Json brain : *brains) {
       brain.at("digests").erase(kClusterSecretFileName);  // Only a restart changes it.
-      if (!check_reload(brain, expected_digests)) {
+      const bool is_unchanged = std::ranges::any_of(earlier_brains, [&](const Json& earlier) {
+        return earlier.at("id") == brain.at("id") && earlier.at("reloads") == brain.at("reloads");
+      });
+      if (is_unchanged || !check_reload(brain, expected_digests)) {
         pending.push_back(
             {{"id", brain.at("id")},
              {"error",
@@ -155,6 +159,8 @@ Result<> run_reload(const GlobalOptions& options) {
   auto expected_digests = load_local_digests(*config);
   RETURN_IF_ERROR(expected_digests);
   const std::vector<BrainConfig>& brains = config->cluster.brains;
+  const auto joined_brains = query_joined_brains(options, *config);
+  RETURN_IF_ERROR(joined_brains);
   const auto results = client->call_brains(brains, "POST", "/v1/brain/reload");
   Json failures = Json::array();
   for (std::size_t index = 0; index < brains.size(); ++index) {
@@ -164,7 +170,8 @@ Result<> run_reload(const GlobalOptions& options) {
   }
   std::size_t brain_count = brains.size();
   if (failures.empty()) {
-    const auto joined_count = wait_for_joined_brains(options, *config, *expected_digests, failures);
+    const auto joined_count =
+        wait_for_joined_brains(options, *config, *joined_brains, *expected_digests, failures);
     RETURN_IF_ERROR(joined_count);
     brain_count += *joined_count;
   }

@@ -309,6 +309,7 @@ class BrainServer {
         check_reloadable(config_, config, options_.brain_id, chunks_->get_status().model_version));
     RETURN_IF_ERROR(load_certificate(config.file));
     inherit_endpoints(*cluster_, config.file.cluster);
+    config.reload_count = config_.reload_count + 1;
     config_ = std::move(config);
     description_.reset();
     ledger_.set_announced_details(describe_joined_process(config_));

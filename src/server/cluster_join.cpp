@@ -121,8 +121,10 @@ proto::ClusterDescription describe_cluster(const ServerConfig& config) {
     }
   }
   description.set_file_digest(config.file.digest);
-  description.set_digest(compute_text_digest(
-      fmt::format("{}\n{}", config.digests, description.config_text() + config.tokens_text)));
+  // Each reload changes the digest, so that joined brains reread their own files too.
+  description.set_digest(
+      compute_text_digest(fmt::format("{} {}\n{}", config.reload_count, config.digests,
+                                      description.config_text() + config.tokens_text)));
   return description;
 }
 
@@ -135,6 +137,7 @@ std::string answer_cluster_query(const proto::ClusterDescription& description,
 proto::BrainAnnouncement describe_joined_process(const ServerConfig& config) {
   proto::BrainAnnouncement announcement;
   announcement.set_version(FLEETBRAIN_VERSION);
+  announcement.set_reload_count(config.reload_count);
   announcement.mutable_digests()->insert(config.digests.begin(), config.digests.end());
   announcement.mutable_digests()->erase(std::string(kCertificateFileName));
   return announcement;

@@ -19,6 +19,7 @@ struct ServerConfig {
   FileDigests digests;
   std::optional<std::chrono::sys_seconds> certificate_expiry_time;
   std::string tokens_text;         // As render_api_tokens writes them.
+  std::uint32_t reload_count = 0;  // Since the brain started.
   std::string description_digest;  // Of a joined brain's ClusterDescription.
 };
 

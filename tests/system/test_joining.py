@@ -151,7 +151,6 @@ def test_commands_include_joined_brains(
     assert "fleetbrain_data_available_bytes" not in joined_metrics
 
     (cluster.directory / "joined/fleetbrain.toml").write_text("not toml")
-    cluster.edit_config("\nrate_hz = 9 ", "\nrate_hz = 8 ")
     output = cluster.run_command("config", "reload", expected_status=1).stdout
     assert "Reloaded 3 of 4 brains" in output and str(joined["id"]) in output
 
