@@ -35,8 +35,8 @@ double count_task_slots(const proto::LoadReport& report) {
       report.is_batch_size_growing()
           ? 0
           : (report.task_robot_count() + kExplorationSlotCount) / kMaxTaskLoad;
-  return std::min(likely_count, std::max<double>(report.proven_capacity_hz() / report.min_rate_hz(),
-                                                 explored_count));
+  return std::max<double>(report.proven_capacity_hz() / report.min_rate_hz(),
+                          std::min(likely_count, explored_count));
 }
 
 }  // namespace
