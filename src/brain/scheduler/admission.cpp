@@ -105,9 +105,9 @@ void Admission::update_plan(BrainTime now, const WorkerPool& workers, Duration h
                                   kSceneChangeWindowSeconds);
   remove_absent_robots(now, workers.get_driver_limits().shed_retry_time);
   update_min_rates(workers, hold_time);
+  const std::size_t worker_count = std::max<std::size_t>(workers.count_usable_workers(now), 1);
   // A request can wait for one cycle of the layouts, and its successor ends one cycle after it.
-  layouts_ = select_layouts(now, robots_, workers,
-                            std::max<std::size_t>(workers.count_usable_workers(now), 1),
+  layouts_ = select_layouts(now, robots_, workers, worker_count,
                             (control_.horizon - mean_round_trip_) / 2);
   update_shedding(now);
   served_robots_.clear();
@@ -117,8 +117,12 @@ void Admission::update_plan(BrainTime now, const WorkerPool& workers, Duration h
   const auto compute_capacity_hz = [&](double rate_hz) {
     return capacity_hz_ > 0 ? workers.compute_capacity_hz(now, rate_hz) : compute_budget_hz(1);
   };
+  // Workers share no backlog if each robot is bound to one, or if they are not the limit.
+  const bool is_pooled = !workers.has_affinity() &&
+                         capacity_hz_ < workers.get_driver_limits().get_request_capacity_hz();
   rates_ = plan_rates(served_robots_, compute_capacity_hz, min_rates_, max_rates_,
-                      kSceneChangeWeight * scene_change_count_ / kSceneChangeWindowSeconds);
+                      kSceneChangeWeight * scene_change_count_ / kSceneChangeWindowSeconds,
+                      compute_active_utilization(is_pooled ? worker_count : 1));
   rates_.refresh_hz = compute_refresh_hz(control_, robots_.size(),
                                          workers.get_driver_limits().get_request_capacity_hz());
   degradation_ = classify_degradation();

@@ -58,6 +58,13 @@ double compute_refresh_hz(const ControlConfig& control, std::size_t robot_count,
       {4 / to_seconds(control.horizon), control.rate_hz / 2, control.get_idle_rate_hz()});
 }
 
+// Independent overruns of several workers partly cancel, so the reserve falls with the square root
+// of their count.
+double compute_active_utilization(std::size_t worker_count) {
+  return std::min(1 - (1 - kTargetUtilization) / std::sqrt(static_cast<double>(worker_count)),
+                  kMaxUtilization);
+}
+
 double compute_demand_hz(const std::vector<RobotService*>& robots, const RequestRates& rates) {
   double demand_hz = 0;
   for (const RobotService* robot : robots) {
@@ -68,7 +75,8 @@ double compute_demand_hz(const std::vector<RobotService*>& robots, const Request
 
 RequestRates plan_rates(const std::vector<RobotService*>& robots,
                         const CapacityFunction& compute_capacity_hz, const RequestRates& minimum,
-                        const RequestRates& nominal, double reserved_hz) {
+                        const RequestRates& nominal, double reserved_hz,
+                        double active_utilization) {
   const auto active_count =
       static_cast<double>(std::ranges::count_if(robots, [](const RobotService* robot) {
         return robot->demand.is_active && !robot->demand.is_held;
@@ -86,7 +94,7 @@ RequestRates plan_rates(const std::vector<RobotService*>& robots,
     }
     ++list.back().second;
   }
-  const auto fits = [&](const RequestRates& rates, double extra_hz) {
+  const auto fits = [&](const RequestRates& rates, double extra_hz, double utilization) {
     double demand_hz = extra_hz;
     for (const auto& list : runs) {
       for (const auto& [robot, count] : list) {
@@ -94,7 +102,7 @@ RequestRates plan_rates(const std::vector<RobotService*>& robots,
       }
     }
     const double highest_hz = active_count > 0 ? rates.active_hz : rates.idle_hz;
-    return demand_hz <= kTargetUtilization * compute_capacity_hz(highest_hz);
+    return demand_hz <= utilization * compute_capacity_hz(highest_hz);
   };
   // Active robots exceed the rate that keeps a robot safely covered only once idle ones have it.
   const auto get_min_idle_hz = [&](double active_hz) {
@@ -102,7 +110,10 @@ RequestRates plan_rates(const std::vector<RobotService*>& robots,
   };
   const double active_hz =
       find_highest_rate(minimum.active_hz, nominal.active_hz, [&](double rate_hz) {
-        return active_count == 0 || fits({rate_hz, get_min_idle_hz(rate_hz)}, 0);
+        // At twice the safe rate, a backlog costs no coverage, and so may drain slowly.
+        const double utilization =
+            rate_hz >= 2 * minimum.held_hz ? active_utilization : kTargetUtilization;
+        return active_count == 0 || fits({rate_hz, get_min_idle_hz(rate_hz)}, 0, utilization);
       });
   // An idle robot learns of a lower rate only with its next reply, so the idle rate leaves capacity
   // for half a standard deviation more active robots.
@@ -111,7 +122,8 @@ RequestRates plan_rates(const std::vector<RobotService*>& robots,
   const double max_idle_hz = std::clamp(active_hz, minimum.idle_hz, nominal.idle_hz);
   const double min_idle_hz = active_count > 0 ? get_min_idle_hz(active_hz) : minimum.idle_hz;
   const double idle_hz = find_highest_rate(min_idle_hz, max_idle_hz, [&](double rate_hz) {
-    return fits({active_hz, rate_hz}, reserved_hz + reserved_count * (active_hz - rate_hz));
+    return fits({active_hz, rate_hz}, reserved_hz + reserved_count * (active_hz - rate_hz),
+                kTargetUtilization);
   });
   return {active_hz, idle_hz, minimum.held_hz};
 }

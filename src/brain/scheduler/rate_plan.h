@@ -62,15 +62,18 @@ struct CoverageTimes {
 [[nodiscard]] double compute_demand_hz(const std::vector<RobotService*>& robots,
                                        const RequestRates& rates);
 
+// The fraction of the capacity of `worker_count` workers that the active rate may use.
+[[nodiscard]] double compute_active_utilization(std::size_t worker_count);
+
 // The capacity in chunks a second, given the highest rate of any robot.
 using CapacityFunction = std::function<double(double)>;
 
 // The highest rates at which `robots` fit kTargetUtilization of the capacity, or `minimum`. The
 // active rate falls only once the idle rate is at its minimum. The idle rate also leaves
-// `reserved_hz`.
+// `reserved_hz`. An active rate with ample coverage uses `active_utilization` instead.
 [[nodiscard]] RequestRates plan_rates(const std::vector<RobotService*>& robots,
                                       const CapacityFunction& compute_capacity_hz,
                                       const RequestRates& minimum, const RequestRates& nominal,
-                                      double reserved_hz);
+                                      double reserved_hz, double active_utilization);
 
 }  // namespace fleetbrain

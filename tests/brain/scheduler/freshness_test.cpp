@@ -44,5 +44,15 @@ TEST_F(FreshnessTest, WorkersShareABurstOfRequests) {
   }
 }
 
+TEST(SaturatedWorkersTest, EightWorkersKeepASmallerReserveThanOne) {
+  BrainHarness harness(/*worker_count=*/8);
+  harness.batch_base = 14ms;
+  harness.per_robot = 10ms;
+  harness.start_robots(75);
+  harness.run_for(10s);
+  const BrainStatus status = harness.core->get_status(harness.now);
+  EXPECT_NEAR(75 * status.rate_hz / status.capacity_hz, 0.988, 0.003);
+}
+
 }  // namespace
 }  // namespace fleetbrain
