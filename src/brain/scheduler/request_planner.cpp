@@ -342,9 +342,11 @@ const std::vector<RequestPlanner::Invitation>& RequestPlanner::invite_robots(Bra
       backlog_count > 1 ? now + (backlog_count + 2) * batch_interval_ : now - batch_time_;
   BrainTime batch_time = queue_size > 0 ? now : BrainTime::max();
   for (const RobotService* robot : candidates_) {
-    // No worker idles while a robot's rate is too low for a retry.
+    // No worker idles while a robot's rate is too low for a retry, or a batch outlasts two periods.
+    // An extra request would start that batch before the invited ones arrive.
     const RequestRates& rates = admission_.get_rates();
-    const Duration offset = rates.get_offered_hz(robot->demand) < rates.held_hz
+    const Duration offset = rates.get_offered_hz(robot->demand) < rates.held_hz ||
+                                    batch_time_ > 2 * get_nominal_period(*robot)
                                 ? -batch_interval_
                                 : get_guard_time(*robot);
     batch_time =

@@ -23,7 +23,12 @@ void RequestCycle::start_period(RobotTime now) {
   const bool is_periodic = now >= periodic_time_ && now < periodic_time_ + min_gap_;
   periodic_time_ = (is_periodic ? periodic_time_ : now) + period_;
   previous_time_ = now;
-  extra_time_ = invited_time_ = RobotTime::max();
+  extra_time_ = RobotTime::max();
+  // This request ages until the invited batch starts. A horizon of about three periods has no
+  // coverage for that, so the invited request must still replace it.
+  if (invited_time_ < now + horizon_ / 32 || period_ < horizon_ * 3 / 10) {
+    invited_time_ = RobotTime::max();
+  }
 }
 
 void RequestCycle::set_schedule(PlanSequence sequence, Duration period,
