@@ -30,7 +30,6 @@ The named scenarios are expected failures in `tests/sim/virtual/regressions/`.
 | P4 | `loss_after_boot_on_long_route_500006952`, 2938 | A boot, a probe and a chunk take a long round trip each | Measuring the round trip during the boot fixed the scenario, but [made chunks late at a power-on](../bugs/0.4.0/bug_slow_recovery_on_long_routes.md#measurements) |
 | P4 | `stall_at_long_horizon` | A stalled owner is detected late | Bounds of 1 s fixed it, but [stopped the arms of slow policies](../bugs/0.4.0/bug_slow_recovery_on_long_routes.md#measurements) |
 | P4 | 900000658 | The robot serves a quarantine while the checker expects its return | None tried |
-| P5 | `one_task_at_a_time`, 3 of 12 seeds | A brain that has run only batches of one admits one task at a time | Not ported: in 1cf4112 the brain also reports its throughput with batches of one |
 
 The other violations of P4 were not traced: 900000703, 900003100, 900003107, 900003357, 900005820, 900006778, 900007130 and 900007365.
 Commit 1cf4112 was never released. Its `journal/recovery_tail.md`, `fault_isolation.md` and `fuzzing.md` have further causes, such as a first request after a

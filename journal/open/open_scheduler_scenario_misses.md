@@ -14,6 +14,3 @@ Traced in virtual time from `fleetsim export`, with one seed of each scenario. N
 | `access_point_reboot`, 4: latency of 83 ms | Replies that take over 80 ms occur in every second and on all 150 brains, with no peak at the reboot | The steady tail at 80% load, not the fault |
 
 `fleet`, seeds 2-4, was not traced.
-
-The scenario `one_task_at_a_time` of commit 1cf4112 violates P5 on 9 of the seeds 1-30, and on 14 before
-[tasks with labels reserved capacity](../bugs/0.4.0/bug_labeled_task_starves_on_full_brain.md). It is an [expected failure](open_fuzzer_failures.md#causes).

@@ -47,6 +47,8 @@ Together they cost `mixed_brains` fallback, mostly of idle arms: 36 became 107 p
 
 ## What remains
 
+[Even batches](even_batches.md) and [eviction](eviction.md) continue from here.
+
 | Scenario | Release 0.4.0, seed 1 | Now | Target |
 |---|---|---|---|
 | `throttled_brains`: working arms' ppm; plan age p99 | 70; 390 ms | 16, 157, 189; 350, 364, 359 on seeds 1-3 | 25; 350 |

@@ -50,6 +50,23 @@ epoch gave the same count, but let a third copy run the trial. A brain that rest
 
 Only the robot knows every process that has its input. Commit 1cf4112a let it track them, and still had 3 violations in 100,000 seeds.
 
+### The kinds that remain
+
+Of the seeds 1-20,000, those with a raising, slow, crashing or hanging input of over 300 ms were run again after [eviction](eviction.md) was designed. 23 break P8.
+Each is listed under its first cause. No rule was changed.
+
+| Kind | Seeds | What a fix needs |
+|---|---|---|
+| The robot changes owner, often twice, before any result has reached it | 359, 6800, 8334, 10618, 11941, 14458, and both regression scenarios | The robot must collect the results of its previous owners, and send nothing meanwhile |
+| A previous owner runs a request after the robot has left | 3235, 3370, 4174, 11238, 19660 | The robot must withdraw that request. Several were only 40-350 ms old, so a limit on their age would also refuse healthy ones |
+| The robot's downlink is dead while its brain restarts, and the ledger is restored | 8295, 10241, 11491, 19728 | No running process knows of the failure, so brains would have to store it |
+| The brain is killed, or the robot leaves, during an overdue trial. The provisional quarantine is eight times the time so far, and the checker expects eight times the whole hang | 9140, 10190, 10493, 13076 | A provisional quarantine of a whole batch timeout, which would stop a healthy arm for 24 s after two stalls and a failover |
+| Two copies of a brain | 9977, 12728 | The first failure on each copy precedes any token |
+| A task ends or starts just before the first failure, so a quarantine for that task ends early | 451, 7837 | Not confirmed by a trace of the requests' tasks |
+
+The first two kinds are what commit 1cf4112a's tracker on the robot was for. It had 460 lines, and fields in every reply. So a rate under 1 in 10,000 and fewer lines
+than release 0.4.0 were not reached together, or singly.
+
 ## Corrupt workers
 
 `OutputMonitor` uses the validation that `PlanChain` already runs on each chunk, so it costs nothing for a valid one.
