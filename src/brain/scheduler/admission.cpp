@@ -72,7 +72,11 @@ void Admission::record_request(BrainTime now, const RobotDemand& demand, RobotSe
 
 void Admission::record_speed_change(BrainTime now) {
   eviction_load_ = get_load();
-  eviction_end_time_ = eviction_load_ > kMinEvictionLoad ? now + control_.horizon : now;
+  eviction_end_time_ = now + control_.horizon;
+}
+
+bool Admission::is_evicting(BrainTime now) const {
+  return now < eviction_end_time_ && eviction_load_ > kMinEvictionLoad;
 }
 
 bool Admission::should_evict(BrainTime now, const RobotService& robot) const {
@@ -114,6 +118,7 @@ void Admission::update_plan(BrainTime now, const WorkerPool& workers, Duration h
   std::ranges::copy_if(robots_, std::back_inserter(served_robots_), is_served);
   served_min_demand_hz_ = compute_demand_hz(served_robots_, min_rates_);
   demand_hz_ = compute_demand_hz(robots_, {control_.rate_hz, min_rates_.idle_hz});
+  eviction_load_ = std::max(eviction_load_, get_load());
   const auto compute_capacity_hz = [&](double rate_hz) {
     return capacity_hz_ > 0 ? workers.compute_capacity_hz(now, rate_hz) : compute_budget_hz(1);
   };

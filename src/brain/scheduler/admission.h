@@ -23,7 +23,7 @@ class Admission {
   void record_scene_change() { ++scene_change_count_; }
   // Call it after the update_plan that follows a change of the policy's speed.
   void record_speed_change(BrainTime now);
-  [[nodiscard]] bool is_evicting(BrainTime now) const { return now < eviction_end_time_; }
+  [[nodiscard]] bool is_evicting(BrainTime now) const;
   // Whether the robot is among the working ones that a recent slowdown has left no capacity for.
   // They are asked to move to their standbys, which the ledger would take a second longer to do.
   [[nodiscard]] bool should_evict(BrainTime now, const RobotService& robot) const;
@@ -84,7 +84,7 @@ class Admission {
   double capacity_hz_ = 0;
   std::size_t max_robot_count_ = SIZE_MAX;  // That need a worker; see WorkerPool.
   double demand_hz_ = 0;
-  double eviction_load_ = 0;       // At the newest change of speed.
+  double eviction_load_ = 0;       // The highest since the newest change of speed.
   double scene_change_count_ = 0;  // It decays exponentially.
   Duration mean_round_trip_{};
   BrainTime plan_time_;

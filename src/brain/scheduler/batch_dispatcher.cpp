@@ -105,19 +105,23 @@ void BatchDispatcher::handle_batch_completion(BrainTime now, std::size_t worker_
   start_batches(now);
   reply_to_batch(now, batch, chunks, faults);
   for (const RequestContext& request : stale_requests) {
-    // An immediate retry would precede the move, and fill the queue again.
-    const RobotEntry* robot = state_.robots.find_robot(request.robot_key);
-    const bool is_evicted = robot != nullptr && state_.admission.should_evict(now, robot->service);
-    if (!replies_.refuse_if_quarantined(now, request)) {
-      replies_.send_go_local(now, request, proto::GoLocal::REASON_DEADLINE, {},
-                             is_evicted ? robot->service.demand.get_move_time() : 0ns);
-    }
+    refuse_replaced_request(now, request);
   }
   replies_.send_invitations(now);
   // While an overestimated batch time limits service, calibrate without kCalibrationInterval.
   if (state_.workers.get_cost_model().is_overestimating() &&
       (state_.admission.get_load() > 1 || !state_.can_serve(now))) {
     start_calibration(now);
+  }
+}
+
+void BatchDispatcher::refuse_replaced_request(BrainTime now, const RequestContext& request) {
+  // An immediate retry would precede the move, and fill the queue again.
+  const RobotEntry* robot = state_.robots.find_robot(request.robot_key);
+  const bool is_evicted = robot != nullptr && state_.admission.should_evict(now, robot->service);
+  if (!replies_.refuse_if_quarantined(now, request)) {
+    replies_.send_go_local(now, request, proto::GoLocal::REASON_DEADLINE, {},
+                           is_evicted ? robot->service.demand.get_move_time() : 0ns);
   }
 }
 
@@ -295,6 +299,17 @@ void BatchDispatcher::start_batches(BrainTime now) {
   }
 }
 
+// An unmeasured policy may take half of the horizon. If a missed batch causes fallback, so does a
+// chunk that is discarded after an overrun, and the splice time allows for a longer one.
+Duration BatchDispatcher::predict_safe_batch_time(std::size_t size) const {
+  const CostModel& cost_model = state_.workers.get_cost_model();
+  return 2 * state_.planner.get_late_request_timeout() +
+         (cost_model.has_samples()
+              ? std::max(cost_model.predict_upper_time(size, 1),
+                         cost_model.predict_upper_time(size, 2) - kAcceptedTrimmedTime)
+              : state_.admission.get_control().horizon / 2);
+}
+
 void BatchDispatcher::start_batch(BrainTime now, std::size_t worker_index, bool is_trial) {
   const CostModel& cost_model = state_.workers.get_cost_model();
   const std::size_t size = batch_robots_.size();
@@ -338,14 +353,7 @@ void BatchDispatcher::start_batch(BrainTime now, std::size_t worker_index, bool 
   const BrainTime start_time =
       now + state_.workers.get_refresh_model().predict_extra_time(size, refresh_count);
   const BrainTime likely_time = start_time + cost_model.predict_likely_time(size);
-  // An unmeasured policy may take half of the horizon. If a missed batch causes fallback, so does a
-  // chunk that is discarded after an overrun, and the splice time allows for a longer one.
-  const BrainTime safe_time =
-      start_time + 2 * state_.planner.get_late_request_timeout() +
-      (cost_model.has_samples()
-           ? std::max(cost_model.predict_upper_time(size, 1),
-                      cost_model.predict_upper_time(size, 2) - kAcceptedTrimmedTime)
-           : state_.admission.get_control().horizon / 2);
+  const BrainTime safe_time = start_time + predict_safe_batch_time(size);
   for (std::size_t index = 0; index < inputs.size(); ++index) {
     const RequestContext& context = contexts[index];
     RobotEntry& robot = *batch_entries_[index];

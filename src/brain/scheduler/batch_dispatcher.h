@@ -36,6 +36,9 @@ class BatchDispatcher {
   void reply_to_batch(BrainTime now, const WorkerBatch& batch,
                       const Result<std::vector<PolicyChunk>>& chunks,
                       std::span<const InputFault> faults);
+  // The robot sends a fresh request, to its standby if it is evicted.
+  void refuse_replaced_request(BrainTime now, const RequestContext& request);
+  [[nodiscard]] Duration predict_safe_batch_time(std::size_t size) const;
   void evict_robots(BrainTime now, std::vector<RequestContext>& refused_requests);
   // Call it after the chunks are stamped. It can start a calibration on the batch's worker.
   void check_outputs(BrainTime now, const FinishedBatch& batch,
