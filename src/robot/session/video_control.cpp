@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "fleetbrain/tensor.h"
 #include "protocol/recovery_limit.h"
 
 // journal/decisions/link/video_cell.md has the measurements behind these values.

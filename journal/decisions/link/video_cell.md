@@ -1,0 +1,67 @@
+# A full cell of video
+
+All figures are from `scenarios/limits/video_cell.toml` in virtual time: working arms' rate, their mean size as JPEG, and their avoidable fallback.
+The limits are 9.3 Hz, 27 kB and 300 ppm. The session changed during this work, so only neighbouring rows compare.
+
+## Problem
+
+With the link control of JPEG, seeds 1 to 4 had 9.5-9.7 Hz, 18-21 kB and 950-1,650 ppm, and one violated P5. The outage leaves a backlog, so all 160 arms work for 9 s after it.
+
+## Where the airtime goes
+
+Share of the time, with each access's interframe space, preamble and acknowledgement. The rest is idle or backoff.
+
+| Phase | Requests/s | Frames | Chunks | Small packets | Collisions | Sum |
+|---|---|---|---|---|---|---|
+| 105 arms work, before | 1,050 | 36% | 17% | 9% | 5% | 67% |
+| 160 arms work, before, at 15 kB | 1,510 | 46% | 22% | 4% | 12% | 84% |
+| 160 arms work, after, at 26 kB | 1,380 | 50% | 21% | 3% | 14% | 88% |
+
+The access point's own backoff takes another 67 us for each of its 1,480 accesses, or 10%. So the cell is full, and 160 arms cannot have 10 Hz at any size.
+Halving the size saves about a sixth of an exchange, while the controller assumes a half. It therefore gave up all quality for little.
+
+## What was tried
+
+Seeds 1 to 4. Each row adds to the previous one that was kept.
+
+| Step | Hz | kB | ppm | Kept |
+|---|---|---|---|---|
+| Twice, or four times, the target delay at all levels | 9.5-9.6; 9.0-9.6 | 20-23; 18-23 | 1,300-2,800; 960-13,700 | No |
+| Twice the target, and 13% of the rate before the size | 8.6-9.2 | 22-26 | 1,300-10,300 | No |
+| A request waits for a reply that is due | 9.6-9.7 | 19-24 | 860-1,240 | Yes |
+| Four times the target at all levels, and one more unit before the size | 8.8-9.5 | 28.5-29.2 | 1,800-15,400 | No: idle arms returned to their full rate |
+| The same above the idle level only. Small first frames, a probe each period and a short margin after an outage | 9.25-9.55 | 26.7-28.0 | 1,360-3,290 | Yes |
+| The wait applies with spare airtime too; the first frame is really small | 9.3-9.6 | 27.3-28.0 | 840-1,160 | Yes |
+| Arms with a chunk wait 250 ms after an outage | 9.3-9.5 | 27.4-28.1 | 530-680 | Yes |
+| In an outage, syncs travel with probes, and held arms are slow | 9.3-9.5 | 27.3-27.9 | 36-317 | Yes |
+| No rounds to all seeds | 9.4-9.5 | 27.5-28.1 | 4-210 | As one in 1.6 s |
+
+Later variants, each against the rules of its time:
+
+| Variant | Result |
+|---|---|
+| No extra unit before the size | 24.9-26.5 kB against 27.5-28.5 |
+| No parity on a full cell | 8.8-9.2 Hz and 29.5-29.7 kB against 9.3-9.5 and 27.5-28.5; a violation on every seed. Parity is 13% of a frame's airtime, but a resend delays the reply |
+| A wait of at most 100 ms | Violations on 4 of 8 seeds, against none with 200 ms |
+| No wait after the outage | 101-1,584 ppm on 8 seeds, against 19-778 |
+| A margin of 65 ms for the first chunk, not 90 | 5 of 16 seeds pass, against 13: a late chunk costs a whole exchange |
+| The longest margin from the second chunk on | Violations on 0 of 16 seeds, against 2 |
+| Held arms and ledger calls at 400 ms, not 300 | 15 of 16 seeds pass, against 13 |
+| Probes that back off in any silence | Recoveries of 2.4 s |
+| Held arms send no requests in an outage | No difference |
+
+## Wrong guesses
+
+- **A higher target is enough.** Video has a feedback that JPEG lacks. A reply that misses the next request makes that frame 41% larger.
+  With four times the target, frames grew from 7.5 to 13.5 kB within 300 ms and the cell stalled.
+- **Key frames collapse the cell after an outage.** At 40% of the quality they take a fifth of the first 100 ms. Probes, syncs and their replies took half.
+- **A robot knows that its cell is nearly full.** At 75% of the airtime the delay is below the jitter, and most levels are 0. When a brain failed, 8,900 probes
+  a second stalled the cell for 700 ms. The rules therefore depend on the codec, and not on the level.
+- **The rules cost nothing on a free link.** `camera.toml` with video had 123 ppm and a plan age of 615 ms, against limits of 25 and 350. Idle arms that send
+  frames now probe at their own period, and a fixed size gets no extra unit: 16 ppm and 222 ms. `noisy_link` still fails over in 410 ms, against 331 as JPEG.
+
+## Result
+
+RESULT
+
+What stands in the way is the full cell above. Syncs inside requests would save at most 3% of it, and were not built.
