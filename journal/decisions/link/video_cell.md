@@ -62,6 +62,16 @@ Later variants, each against the rules of its time:
 
 ## Result
 
-RESULT
+Seed 1 has 9.42 Hz, 29.0 kB, 159 ppm and a recovery of 352 ms. The seeds 401 to 424 were not used for tuning.
+
+| Seeds 401-424 | Least | Median | Most | Limit | Seeds that miss it |
+|---|---|---|---|---|---|
+| Hz | 9.34 | 9.57 | 9.67 | 9.3 | None |
+| kB | 26.7 | 28.8 | 29.4 | 27 | 413 and 424 |
+| ppm | 16 | 77 | 234 | 300 | None |
+| Recovery, ms | 326 | 625 | 1,005 | 1,000 | 403 and 407 |
+
+None of them violates a promise. Two of 18 other new seeds, 203 and 301, violated P5 shortly before the last commit: in the 5 s of the brain's failure, 6-7% of one or two
+brains' chunks were late. Those in the tuning set with the most working arms, such as seed 5, still have up to 675 ppm.
 
 What stands in the way is the full cell above. Syncs inside requests would save at most 3% of it, and were not built.
