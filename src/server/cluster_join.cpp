@@ -64,7 +64,8 @@ Result<PeerQueryResult> query_hosts(const std::vector<std::string>& hosts, Brain
       errors.push_back(fmt::format("{}: {}", host, result.text));
     }
     if (is_refused || read_brain_clock() >= deadline) {
-      return Error{fmt::format("cannot join {}", fmt::join(errors, "; "))};
+      return Error{fmt::format("cannot join {}{}", fmt::join(errors, "; "),
+                               is_refused ? "" : "; --join takes a listed brain's peer_address")};
     }
     std::this_thread::sleep_for(kJoinRetryInterval);
   }

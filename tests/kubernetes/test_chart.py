@@ -51,7 +51,7 @@ def kubelet(tmp_path: Path) -> Iterator[ProcessKubelet]:
 
 
 def list_edge_options(config_path: Path) -> list[object]:
-    return [CHART_DIRECTORY, f"--set-file=config={config_path}", "--set=zone=edge",
+    return [CHART_DIRECTORY, f"--set-file=config={config_path}", '--set-json=zone="edge"',
             "--set=brains.enabled=false", f"--set-json=ledger.nodes={json.dumps(list(EDGE_NODES))}"]
 
 
@@ -89,7 +89,11 @@ def test_zones_serve_arms_through_scaling_eviction_and_updates(
         "--wait-for-jobs", "--timeout=2m")
     assert "only for `helm install`" in control_plane.run_program(
         "helm", "upgrade", "edge", *edge_options, "--set=ledger.bootstrap=true").stderr
-    run("helm", "upgrade", "edge", *edge_options, "--wait", "--timeout=2m")
+    run("helm", "upgrade", "edge", CHART_DIRECTORY, "--reuse-values",
+        "--set=ledger.bootstrap=false", "--wait", "--timeout=2m")
+    assert "to remove them, set ledger.enabled=false" in control_plane.run_program(
+        "helm", "upgrade", "edge", CHART_DIRECTORY, f"--set-file=config={config_path}",
+        "--set=zone=egde").stderr
     assert {pod.name: pod.node for pod in kubelet.pods.values() if "ledger" in pod.name} == {
         f"edge-ledger-{index + 1}": node for index, node in enumerate(EDGE_NODES)}
     run("helm", "install", "cloud", CHART_DIRECTORY, f"--set-file=config={config_path}",
@@ -145,6 +149,8 @@ def render_chart(config_path: Path, *options: str) -> "subprocess.CompletedProce
 @pytest.mark.parametrize("old_text, new_text, option, error", [
     ("", "", "--set=brains.worker=2", "'worker' not allowed"),
     ("", "", "--set=zone=a b", "does not match pattern"),
+    ("", "", '--set-json=zone="",ledger.nodes=[]', "zone is empty"),
+    ("", "", '--set-json=zone="egde",ledger.nodes=[]', "would run nothing"),
     ("", "", "--set=ledger.nodes={a}", 'zone="edge" has 3 listed brains'),
     ("", "", "--set-json=ledger.nodes=[]", "name each brain's node in ledger.nodes"),
     ("[[sites]]", "[[sites", "--set=zone=edge", "config is not TOML"),

@@ -163,6 +163,7 @@ void ScalingAdvisor::update_supply(BrainTime now, const ZoneView& zone, bool is_
                     joined.brain_count == 0 && request.capacity_hz > 0 &&
                         (previous_count > 0 || request.outage_time),
                     request.outage_time);
+  update_start_time(now, joined.brain_count == 0 && request.capacity_hz > 0, request.empty_time);
   // The site's part of a zone varies, so a shortfall counts only if it leaves the site short.
   update_start_time(now,
                     request.supply_hz < kMinSupplyFraction * request.capacity_hz && !has_grown &&
@@ -208,8 +209,10 @@ void ScalingAdvisor::record_sample(BrainTime now, const PoolView& pool,
             ? previous->second
             : Request{.brain_hz = home.capacity_hz / std::max(home.brain_count, 1)};
     update_supply(now, *zone, pool.lacks_capacity(now), request);
-    const bool has_failed =
-        now - request.shortage_time.value_or(now) > max_lead_time + kReactionDelay;
+    // A zone that stays empty, as one with a mistyped name does, fails even without a shortage.
+    const Duration growth_timeout = max_lead_time + kReactionDelay;
+    const bool has_failed = now - request.shortage_time.value_or(now) > growth_timeout ||
+                            now - request.empty_time.value_or(now) > 2 * growth_timeout;
     const bool is_unreachable = now - request.outage_time.value_or(now) > kOutageTolerance;
     const double distance = to_seconds(zone->round_trip) * config.control.rate_hz;
     ordered_requests.push_back(&request);

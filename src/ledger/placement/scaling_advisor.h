@@ -33,6 +33,7 @@ class ScalingAdvisor {
     int brain_count = 0;
     std::optional<BrainTime> outage_time;    // Since when none of its brains reports.
     std::optional<BrainTime> shortage_time;  // Since when it has fallen short, and has not grown.
+    std::optional<BrainTime> empty_time;     // Since when it has had a request and no brain.
     std::optional<BrainTime> start_time;     // Since when a further brain is awaited.
     bool was_met = true;                     // At the last sample.
   };

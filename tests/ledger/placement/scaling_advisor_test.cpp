@@ -82,6 +82,16 @@ TEST_F(ScalingAdvisorTest, AsksAnotherZoneIfOneDoesNotGrow) {
   EXPECT_EQ(get_desired_count("far"), 0);
 }
 
+TEST_F(ScalingAdvisorTest, ZoneThatStaysEmptyLosesItsPartOfTheRequest) {
+  join_brains({"region", 20ms}, 6);
+  join_brains({"mistyped", 20ms}, 1);
+  run_for(3s);
+  stop_zone("mistyped");
+  robot_demand_hz = 8;
+  run_for(100s);
+  EXPECT_NEAR(get_desired_count("region"), count_required_brains(), 0.1);
+}
+
 TEST_F(ScalingAdvisorTest, ReplacesAnUnreachableZoneInTwoSteps) {
   join_brains({"near", 20ms}, 4);
   join_brains({"far", 200ms}, 1);
