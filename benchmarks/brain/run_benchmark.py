@@ -45,7 +45,8 @@ BRAIN_GROUPS: dict[str, Callable[[Sample], bool]] = {
 
 def read_metrics(cluster: LocalCluster, brain_id: int) -> dict[str, float]:
     lines = cluster.send_request("GET", "/metrics", brain_id=brain_id).text.splitlines()
-    return {line.split()[0]: float(line.split()[1]) for line in lines if line[0] != "#"}
+    samples = (line.rsplit(maxsplit=1) for line in lines if line[0] != "#")
+    return {name: float(value) for name, value in samples}
 
 
 def read_sample(cluster: LocalCluster, brain_id: int) -> Sample:

@@ -140,6 +140,31 @@ void add_zone_metrics(const proto::ZoneStatus& zone, const Labels& labels, Metri
                   zone.round_trip_us() / 1e6, labels);
 }
 
+void add_recovery_metrics(const proto::SiteStatus& site, const std::string& name,
+                          MetricList& list) {
+  list.add_metric("fleetbrain_site_unreported_robots",
+                  "Robots that have not reported their picks since a restore.",
+                  site.unreported_robot_count(), {{"site", name}});
+  list.add_metric("fleetbrain_site_awaiting_resume", "1 while the site waits for `ledger resume`.",
+                  site.is_awaiting_resume() ? 1 : 0, {{"site", name}});
+  constexpr int kMaxRobotSeriesCount = 100;
+  for (int index = 0; index < std::min(site.unreported_robots_size(), kMaxRobotSeriesCount);
+       ++index) {
+    const proto::UnreportedRobot& robot = site.unreported_robots(index);
+    list.add_metric("fleetbrain_site_unreported_robot",
+                    "1 for each of the first unreported robots.", 1,
+                    {{"site", name},
+                     {"robot", std::to_string(robot.robot_id())},
+                     {"reason", std::string(get_reason_name(robot))},
+                     {"sdk_version", robot.sdk_version()}});
+  }
+  if (site.has_last_backup_time_ms()) {
+    list.add_metric("fleetbrain_site_last_backup_timestamp_seconds",
+                    "When the newest backup was complete; 0 for none.",
+                    site.last_backup_time_ms() / 1000, {{"site", name}});
+  }
+}
+
 void add_site_metrics(const proto::SiteStatus& site, const std::string& name, MetricList& list) {
   for (const proto::ZoneStatus& zone : site.zones()) {
     add_zone_metrics(
@@ -181,27 +206,7 @@ void add_site_metrics(const proto::SiteStatus& site, const std::string& name, Me
                   site.help_robot_count(), {{"site", name}});
   list.add_metric("fleetbrain_site_suspended_robots", "Robots suspended for failed grasps.",
                   site.suspended_robot_count(), {{"site", name}});
-  list.add_metric("fleetbrain_site_unreported_robots",
-                  "Robots that have not reported their picks since a restore.",
-                  site.unreported_robot_count(), {{"site", name}});
-  list.add_metric("fleetbrain_site_awaiting_resume", "1 while the site waits for `ledger resume`.",
-                  site.is_awaiting_resume() ? 1 : 0, {{"site", name}});
-  constexpr int kMaxRobotSeriesCount = 100;
-  for (int index = 0; index < std::min(site.unreported_robots_size(), kMaxRobotSeriesCount);
-       ++index) {
-    const proto::UnreportedRobot& robot = site.unreported_robots(index);
-    list.add_metric("fleetbrain_site_unreported_robot",
-                    "1 for each of the first unreported robots.", 1,
-                    {{"site", name},
-                     {"robot", std::to_string(robot.robot_id())},
-                     {"reason", std::string(get_reason_name(robot))},
-                     {"sdk_version", robot.sdk_version()}});
-  }
-  if (site.has_last_backup_time_ms()) {
-    list.add_metric("fleetbrain_site_last_backup_timestamp_seconds",
-                    "When the newest backup was complete; 0 for none.",
-                    site.last_backup_time_ms() / 1000, {{"site", name}});
-  }
+  add_recovery_metrics(site, name, list);
   list.add_metric("fleetbrain_site_task_alarms", "Tasks with an alarm.", site.alarm_count(),
                   {{"site", name}});
   if (!site.history().empty() && site.history(0).tick_count() > 0) {

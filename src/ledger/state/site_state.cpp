@@ -94,6 +94,23 @@ proto::LedgerResponse make_copy_response(const TaskTable& tasks, const proto::Op
   return response;
 }
 
+proto::LedgerResponse submit_tasks(TaskTransaction& transaction, proto::SubmitRequest& request) {
+  proto::LedgerResponse response;
+  for (proto::Task& task : *request.mutable_tasks()) {
+    *response.mutable_submit_reply()->add_results() = submit_task(transaction, std::move(task));
+  }
+  return response;
+}
+
+proto::LedgerResponse set_robot_pause(RobotRegistry& robots,
+                                      const proto::RobotPauseRequest& request) {
+  if (const RobotId robot_id{request.robot_id()}; !robots.get_robots().contains(robot_id)) {
+    return make_robot_not_found_response(robot_id);
+  }
+  robots.set_robot_pause(request);
+  return {};
+}
+
 }  // namespace
 
 std::vector<std::string> list_submission_keys(std::string_view command_bytes) {
@@ -243,13 +260,9 @@ proto::LedgerResponse SiteState::apply_audited_operation(TaskTransaction& transa
 proto::LedgerResponse SiteState::apply_operation(TaskTransaction& transaction,
                                                  proto::Operation& operation,
                                                  std::int64_t time_ms) {
-  proto::LedgerResponse response;
   switch (operation.body_case()) {
     case proto::Operation::kSubmitTasks:
-      for (proto::Task& task : *operation.mutable_submit_tasks()->mutable_tasks()) {
-        *response.mutable_submit_reply()->add_results() = submit_task(transaction, std::move(task));
-      }
-      break;
+      return submit_tasks(transaction, *operation.mutable_submit_tasks());
     case proto::Operation::kCancelTask:
       return cancel_task(transaction, operation.cancel_task().id());
     case proto::Operation::kCancelGroup:
@@ -267,16 +280,7 @@ proto::LedgerResponse SiteState::apply_operation(TaskTransaction& transaction,
       update_robot(transaction, operation.update_robot(), time_ms);
       break;
     case proto::Operation::kSetRobotAccess:
-      if (auto conflict = check_key_generation(robots_, operation.set_robot_access());
-          conflict && transaction.has_version_4()) {
-        return std::move(*conflict);
-      }
-      if (robots_.set_robot_access(operation.set_robot_access())) {
-        withdraw_assignment(transaction, RobotId{operation.set_robot_access().robot_id()},
-                            proto::FAILURE_REASON_NONE);
-        raise_revocation_version();
-      }
-      break;
+      return set_robot_access(transaction, operation.set_robot_access());
     case proto::Operation::kRaiseGeneration:
       if (operation.raise_generation() > get_generation()) {
         history_.raise_generation(operation.raise_generation());
@@ -308,18 +312,26 @@ proto::LedgerResponse SiteState::apply_operation(TaskTransaction& transaction,
     case proto::Operation::kChangeTakeover:
       return change_takeover(transaction, operation.change_takeover());
     case proto::Operation::kSetRobotPause:
-      if (const RobotId robot_id{operation.set_robot_pause().robot_id()};
-          !robots_.get_robots().contains(robot_id)) {
-        return make_robot_not_found_response(robot_id);
-      }
-      robots_.set_robot_pause(operation.set_robot_pause());
-      break;
+      return set_robot_pause(robots_, operation.set_robot_pause());
     case proto::Operation::kPurgeTasks:
       return purge_tasks(transaction, operation.purge_tasks());
     case proto::Operation::BODY_NOT_SET:
       throw UnsupportedCommand("the command has an operation of an unknown type");
   }
-  return response;
+  return {};
+}
+
+proto::LedgerResponse SiteState::set_robot_access(TaskTransaction& transaction,
+                                                  const proto::RobotAccessRequest& request) {
+  if (auto conflict = check_key_generation(robots_, request);
+      conflict && transaction.has_version_4()) {
+    return std::move(*conflict);
+  }
+  if (robots_.set_robot_access(request)) {
+    withdraw_assignment(transaction, RobotId{request.robot_id()}, proto::FAILURE_REASON_NONE);
+    raise_revocation_version();
+  }
+  return {};
 }
 
 void SiteState::boot_robot(TaskTransaction& transaction, proto::BootOperation& operation,

@@ -54,6 +54,8 @@ class SiteState {
                                                 proto::Operation& operation, std::int64_t time_ms);
   proto::LedgerResponse apply_operation(TaskTransaction& transaction, proto::Operation& operation,
                                         std::int64_t time_ms);
+  proto::LedgerResponse set_robot_access(TaskTransaction& transaction,
+                                         const proto::RobotAccessRequest& request);
   void boot_robot(TaskTransaction& transaction, proto::BootOperation& operation,
                   std::int64_t time_ms);
   void update_robot(TaskTransaction& transaction, const proto::RobotOperation& operation,

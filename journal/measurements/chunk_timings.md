@@ -1,0 +1,15 @@
+# The CPU cost of chunk timings and traces
+
+The target is 2% of a brain's CPU time. Each row is one run of `benchmarks/brain/run_benchmark.py` at 723722cf, with 10 s of `perf record -F 5000 -e cpu-clock`
+on all brains, kernel time included. The host had 32 cores and a load average above 100.
+
+| Mode | Samples | In the functions of timings and traces | With all of `ChunkRequest`'s own parsing and `Chunk`'s own serialization |
+|---|---|---|---|
+| `usual`: 10 brains, 270 arms | 21,818 | 1.29% | 1.95% |
+| `capacity --arms 1000` | 33,610 | 0.66% | 1.29% |
+
+The third column counts `TimingMeter`, `TimingMonitor`, the trace functions and messages, the duration codes and every call of `exp`. The fourth adds the two
+messages that gained fields, as if all of their cost were new. Neither counts allocations, cache misses in other functions, the larger ledger records, or a scrape.
+
+A comparison of 83a569c1 with its parent on an idle machine would count those. It was tried once and gave no figure, because the benchmark could not parse
+a metric whose label has a space. That is fixed, and the comparison has not been repeated.
