@@ -33,4 +33,6 @@ The `session` that tells two operators apart is kept out of the audit log and th
 - Seed 40 took an arm over while it opened its fingers in the bin, and steered away with the item between them. That is the operator's act, which no rule
   of the robot can forbid. The simulated operator now looks first.
 
+A system test on a loaded host found that the operator's last chunk ran on after the release, into the next task. A release now ends it.
+
 The fuzzer draws no takeover together with a restore; `TakeoverTest` covers that.

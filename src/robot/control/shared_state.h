@@ -101,7 +101,7 @@ struct SharedState {
   std::atomic<ActivityMode> activity_mode = ActivityMode::kAutomatic;
   std::atomic<std::uint64_t> scene_version = 0;
   std::atomic<Epoch> adopted_epoch{};
-  std::atomic<Epoch> takeover_epoch{};  // The newest. Its last chunk can outlast the release.
+  std::atomic<Epoch> takeover_epoch{};  // The newest. A tick can overlap its release.
   std::atomic<AttemptProgress> attempt_progress{};
   std::atomic<std::uint64_t> tick_count = 0;
   std::atomic<std::uint64_t> fallback_tick_count = 0;

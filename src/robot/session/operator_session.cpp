@@ -17,10 +17,13 @@ constexpr int kCommandLeadTickCount = 2;
 
 void OperatorSession::handle_takeover(RobotTime now, Epoch epoch) {
   const bool is_new = context_.leases.start_takeover(epoch);
-  context_.shared.is_taken_over.store(is_active(), std::memory_order_relaxed);
+  const bool was_active =
+      context_.shared.is_taken_over.exchange(is_active(), std::memory_order_relaxed);
   if (is_new) {
     context_.shared.takeover_epoch.store(epoch, std::memory_order_relaxed);
-    // The previous owner's chunks end at once, and the arm brakes.
+  }
+  if (is_new || was_active != is_active()) {
+    // The chunks of the previous owner or operator end at once, and the arm brakes.
     context_.shared.scene_version.fetch_add(1, std::memory_order_acq_rel);
     observations_.clear();
     refusal_.clear();

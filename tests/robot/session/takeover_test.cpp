@@ -96,6 +96,20 @@ TEST_F(RobotTakeoverTest, RepeatedCommandExpiresAndItsMotionDoesNotResume) {
   EXPECT_NEAR(cluster.ticks.back().arm_position, position, 1e-3);
 }
 
+TEST_F(RobotTakeoverTest, ReleaseEndsTheOperatorsChunk) {
+  take_over_robot();
+  steer_joint(kArmJoint, -1000);
+  cluster.run_for(1s);
+  cluster.modify_sync_reply = [grant = cluster.issue_grant(2)](const auto& /*request*/,
+                                                               proto::SyncReply& reply) {
+    *reply.mutable_active_grant() = grant;
+  };
+  ASSERT_TRUE(
+      cluster.run_until([&] { return cluster.get_status().state != SessionState::kTakenOver; }));
+  cluster.run_for(make_test_options().tick_period);
+  EXPECT_EQ(cluster.ticks.back().source, CommandSource::kFallback);
+}
+
 TEST_F(RobotTakeoverTest, LateCommandDoesNotRun) {
   take_over_robot();
   cluster.link_delay = make_test_options().horizon / 2;
