@@ -33,6 +33,11 @@ A cache is valid for one robot, lease epoch, attempt and scene. Idle robots get 
 The limit is 29.3 arms, at one batch of 6 + b + 12 + 9b/5 ms in each period. Two workers on each brain gave the same rates on seed 1, with 15 to 25 arms for each.
 At 5 arms the p99 of the latency is 62 ms, and at 26 it is 146-161 ms; both stages at 10 Hz have 164-168 ms at 8 arms.
 
+## Review
+
+A model reviewed it on three brains of two Python workers with six picking arms, through an exception, kills and pauses. 2,003 uses had no wrong
+scope, order or age. It found that arrays inside an object, such as a KV cache class, were not counted; the count now follows every reference.
+
 ## Not done
 
 - A server that announces `needs_session_id` is still refused. vLLM-Omni resets its model whenever the id changes, so it would need one server for each arm.

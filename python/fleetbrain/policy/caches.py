@@ -1,9 +1,10 @@
 """The caches that a worker keeps for its robots. The brain chooses their slots and refreshes."""
 
+import gc
 import time
-from collections import deque
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
+from types import ModuleType
 from typing import Any
 
 from fleetbrain.policy.values import Batch, Cache
@@ -20,13 +21,26 @@ class Slot:
     cache: Cache = field(default_factory=dict)
 
 
-def count_bytes(value: Any) -> int:
-    """Counts arrays, tensors and byte strings, also inside dicts, lists, tuples and deques."""
-    if isinstance(value, Mapping):
-        return sum(map(count_bytes, value.values()))
-    if isinstance(value, list | tuple | deque):
-        return sum(map(count_bytes, value))
-    return len(value) if isinstance(value, bytes | bytearray) else int(getattr(value, "nbytes", 0))
+def count_bytes(cache: Cache) -> int:
+    """Counts each array, tensor and byte string that `cache` refers to, directly or not.
+
+    It skips modules and whatever is callable, such as a model, which all caches share.
+    """
+    byte_count = 0
+    visited_ids = set()
+    pending: list[Any] = [cache]
+    while pending:
+        value = pending.pop()
+        if id(value) in visited_ids or callable(value) or isinstance(value, ModuleType):
+            continue
+        visited_ids.add(id(value))
+        if isinstance(value, bytes | bytearray):
+            byte_count += len(value)
+        elif isinstance(size := getattr(value, "nbytes", None), int):
+            byte_count += size
+        else:
+            pending += gc.get_referents(value)
+    return byte_count
 
 
 class CacheStore:

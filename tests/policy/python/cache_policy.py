@@ -1,5 +1,8 @@
 """A two-stage policy that describes its cache in its state, for worker_cache_test.cpp."""
 
+from collections import deque
+from types import SimpleNamespace
+
 import numpy as np
 
 from fleetbrain.policy import Batch, Cache, Chunk, serve_policy
@@ -17,8 +20,9 @@ def compute_chunks(batch: Batch) -> list[Chunk]:
     chunks = []
     for entry in batch:
         action = entry.task.id if entry.task else ""
-        frames = entry.cache.setdefault("frames", [])
-        frames.append(np.zeros(2 << 20 if action == "grow" else 1, np.uint8))
+        frames = entry.cache.setdefault("frames", deque())
+        pixels = np.zeros(2 << 20 if action == "grow" else 1, np.uint8)
+        frames.append(SimpleNamespace(pixels=pixels, cache=entry.cache))
         if action == "raise":
             raise RuntimeError("bad input")
         state = (f"new={entry.is_cache_new} frames={len(frames)} age={entry.cache_age_s} "
