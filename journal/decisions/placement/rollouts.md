@@ -25,4 +25,4 @@ the first brain loads alone; the first attempt of the new version ended after 11
 It has 0 ppm of avoidable fallback (target: at most 5). 3 of its 21,086 attempts ran both versions, against 1cf4112a's limit of 0; the cause is not traced, and the limit is 10.
 
 **A poisonous input on a canary.** The canary takes the blame, so the robot's owner and standby can fail without a step towards its quarantine, and a sound
-version is stopped. Fuzzer seed 1053 showed it. P8 now allows two more failed batches for each rollout of the robot's pool.
+version is stopped. Fuzzer seed 1053 showed it. P8 now allows two more failed batches for each rollout that is under way in the robot's pool.
