@@ -26,3 +26,6 @@ It has 0 ppm of avoidable fallback (target: at most 5). 3 of its 21,086 attempts
 
 **A poisonous input on a canary.** The canary takes the blame, so the robot's owner and standby can fail without a step towards its quarantine, and a sound
 version is stopped. Fuzzer seed 1053 showed it. P8 now allows two more failed batches for each rollout that is under way in the robot's pool.
+
+**Open: a home zone without a spare brain.** A brain may change while the pool as a whole carries its robots. In `rollout_overflow`, the cloud's paths fail during
+the rollout, which completes with 117 to 1,457 ppm of avoidable fallback on seeds 1 to 5. The absent edge brain is the likely cause; it is not traced.
