@@ -67,6 +67,6 @@ the number of workers, while the rate is at least twice the safe one: 95.8-96.6%
 ## `min_rate_hz` as a floor
 
 With 80 + 4b ms, `max_batch = 16` and `min_rate_hz = 10`, nine arms run at 8.0-8.2 Hz without fallback. A floor was built by limiting batches to the minimum rate's period.
-Only four or five arms then fit, and the fallback was 175,000-311,000 ppm (two seeds), one of them with a violated promise. The definition of P4 counts the capacity
+Only four or five arms then fit, and the fallback was 175,000-311,000 ppm (two seeds). In a later run, 3 of the seeds 1-6 violated P4. The definition of P4 counts the capacity
 at `max_batch`, by which this brain is 81% loaded, so it requires that all nine are served. **A floor and that definition exclude each other,** and the floor was not kept.
 It changed nothing in six scenarios with slow or large batches, and failed no further seed of the fuzzer's 1-1,500.

@@ -135,9 +135,10 @@ void FaultIsolation::handle_failed_input(BrainTime now, const FinishedBatch& bat
                                          const RequestContext& request, const std::string& cause) {
   InputRecord& record = records_[request.robot_key];
   const bool is_trial = batch.is_trial() && record.state != InputState::kTrusted;
-  const bool is_excused = is_excusing_ || calibration_failure_time_ > batch.start_time ||
-                          (batch.verdict == BatchVerdict::kInterrupted &&
-                           (++record.interruption_count <= kMaxInterruptionCount || !is_trial));
+  const bool is_excused =
+      is_excusing_ || calibration_failure_time_ > batch.start_time ||
+      (batch.verdict == BatchVerdict::kInterrupted &&
+       (record.record_interruption(request) <= kMaxInterruptionCount || !is_trial));
   record.record_failure(now, request, /*is_blamed=*/!is_excused);
   record.process_token = make_token(request.epoch);
   if (is_excused) {

@@ -24,6 +24,12 @@ void InputRecord::end_trial() {
   state = --trial_count > 0 ? InputState::kOnTrial : InputState::kTrusted;
 }
 
+std::uint32_t InputRecord::record_interruption(const RequestContext& request) {
+  const bool has_later_chunk = request.plan_sequence > interrupted_sequence;
+  interrupted_sequence = request.sequence;
+  return interruption_count = has_later_chunk ? 1 : interruption_count + 1;
+}
+
 void InputRecord::record_failure(BrainTime now, const RequestContext& request, bool is_blamed) {
   if (is_blamed) {
     required_trial_count =

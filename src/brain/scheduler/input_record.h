@@ -52,6 +52,7 @@ struct InputRecord {
   // Of the robot's newest batches, consecutive.
   std::uint32_t overrun_count = 0;
   std::uint32_t interruption_count = 0;
+  PlanSequence interrupted_sequence;  // Of the newest interrupted batch.
   // A policy may skip its model for an idle robot, so only a task clears a failure with a task.
   // Unless absent, the newest request that is to be such a trial.
   std::optional<PlanSequence> task_trial_sequence;
@@ -61,6 +62,8 @@ struct InputRecord {
 
   void require_trials(BrainTime now, std::uint32_t count);
   void end_trial();
+  // Returns interruption_count. A chunk from another brain also starts a new count.
+  std::uint32_t record_interruption(const RequestContext& request);
   // `is_blamed` raises the number of trials.
   void record_failure(BrainTime now, const RequestContext& request, bool is_blamed);
   void record_success(BrainTime now, const RequestContext& request, bool is_trial);

@@ -171,6 +171,25 @@ TEST(InterruptionTest, OnlyTheThirdTerminatedBatchInARowQuarantinesItsRobot) {
   EXPECT_TRUE(finish_trial(BatchVerdict::kInterrupted));
 }
 
+TEST(InterruptionTest, ChunksFromAnotherBrainSeparateTerminatedBatches) {
+  BrainHarness environment;
+  FaultIsolation isolation(environment, /*random_value=*/0);
+  const BrainTime now{100s};
+  RequestContext request;
+  for (int count = 0; count < 5; ++count) {
+    request.sequence.value += 100;
+    request.plan_sequence.value = request.sequence.value - 1;
+    const FinishedBatch batch{{.size = 1,
+                               .kind = BatchKind::kTimedTrial,
+                               .start_time = now,
+                               .request_contexts = {request}},
+                              10ms,
+                              BatchVerdict::kInterrupted};
+    isolation.handle_finished_batch(now, batch, Error{"SIGTERM"}, {});
+    EXPECT_FALSE(isolation.is_quarantined(now, request.robot_key));
+  }
+}
+
 TEST(InterruptionTest, PauseExcusesOnlyItsOwnDuration) {
   for (const auto& [duration, expected_verdict] :
        {std::pair{910ms, BatchVerdict::kInconclusive},
