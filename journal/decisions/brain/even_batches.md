@@ -64,6 +64,19 @@ Such a chunk preceded 1 of 3,550 and 105 of 3,787 fallback ticks.
 Planning for 99% everywhere gave 8.95-9.29 Hz, but also used up the reserve of a single worker and of the packet limit. The reserve now falls with the square root of
 the number of workers, while the rate is at least twice the safe one: 95.8-96.6% at 8.94-9.28 Hz, with 0-62 ppm against 11-24.
 
+## Results
+
+At commit baa9b3eb, which also has [eviction](eviction.md) and changes to link control. The earlier figures are from other seeds.
+
+| Scenario, seeds 301-303 | Before | Now | Target |
+|---|---|---|---|
+| `busy_fleet`: age, ms | 253 | 217, 218, 218 | 230 |
+| Its latency of all chunks, p50 / p99, ms | 77 / 145 | 68 / 115-117 | |
+| `noisy_link`: age, ms | 330-342 | 285, 299, 292 | 310 |
+| `throttled_brains`: age, ms | 354-375 | 309, 328, 308 | 350 |
+| Its working arms' ppm | 70-230 | 16, **33**, 5 | 25 |
+| `saturated_far_pool`: Hz | 8.79-8.93 | 9.07, 9.10, 9.19 | 8.9 |
+
 ## `min_rate_hz` as a floor
 
 With 80 + 4b ms, `max_batch = 16` and `min_rate_hz = 10`, nine arms run at 8.0-8.2 Hz without fallback. A floor was built by limiting batches to the minimum rate's period.
