@@ -65,3 +65,6 @@ Later seeds found two faults of the product:
 |---|---|---|
 | An arm with a 3 kB state stayed in fallback for 70 s after a failover | Each request repeated the state, 60 kB/s in all, behind a policer of 25 kB/s. Link control shrinks only the observation | Unanswered requests that are mostly a large state back off, up to 250 ms. On that scenario 6 of 20 seeds broke P4 before, and none does now. A narrower policer can still block a state |
 | A chunk arrived without its outputs and state | A cloned robot's next computation started before the chunk was sent, and erased its entry | Entries are erased only when the next chunk is recorded |
+
+A review found that an output with one value for each action switched one row early, because row i is i + 1 steps after the observation.
+The first row's value still applies at once: an arm at rest can get its next chunk before it has reached that row.

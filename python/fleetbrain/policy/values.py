@@ -181,8 +181,8 @@ class Chunk:
         all joints. Other joints stop. The brain joins the actions to the committed motion within
         the joints' limits, and delays `outputs`, whose times count from the observation, with them.
         """
-        if not rate_hz > 0:
-            raise ValueError(f"rate_hz={rate_hz}, expected a positive number")
+        if not 0 < rate_hz < np.inf:
+            raise ValueError(f"rate_hz={rate_hz}, expected a finite positive number")
         return ActionChunk(actions, 1 / rate_hz, None, outputs or {}, state, columns)
 
     @staticmethod

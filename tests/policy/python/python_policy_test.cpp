@@ -160,7 +160,8 @@ TEST_F(PythonPolicyTest, MarksTheExample) {
 TEST_F(PythonPolicyTest, SplicesActionsOntoTheCommittedMotion) {
   start_policy();
   std::vector inputs{
-      make_policy_input(0, "actions", "[[1], 10, {'shoulder': 'velocity'}, {'a': 2}, b's']"),
+      make_policy_input(0, "actions",
+                        "[[1], 10, {'shoulder': 'velocity'}, {'a': [2, 2, 3]}, b's']"),
       make_policy_input(1, "actions", "[[1e4, 0], 10]"),
       make_policy_input(2, "actions", "[[1], 10, {'elbow': 'velocity'}]"),
       make_policy_input(3, "actions", "[[1], 10]"), make_policy_input(4, "hold")};
@@ -175,7 +176,12 @@ TEST_F(PythonPolicyTest, SplicesActionsOntoTheCommittedMotion) {
     EXPECT_NEAR(chunk.velocities.end()[-2], final_velocity, 0.05);
     EXPECT_EQ(chunk.positions.back(), 0.0625);
   }
-  EXPECT_THAT(chunks[0].outputs, ElementsAre(OutputSeries{"a", {{0ms, 2}}}));
+  ASSERT_THAT(
+      chunks[0].outputs,
+      ElementsAre(FieldsAre("a", ElementsAre(FieldsAre(0ms, 2), FieldsAre(testing::_, 3)))));
+  // The third row is 0.3 beyond the observed position.
+  EXPECT_NEAR(chunks[0].positions.at(2 * (chunks[0].outputs[0].samples[1].offset / chunks[0].step)),
+              1.31, 0.03);
   EXPECT_EQ(chunks[0].state, "s");
   EXPECT_THAT(chunks[1].positions, testing::IsEmpty());
   EXPECT_THAT(policy->get_input_faults(),
