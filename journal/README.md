@@ -14,6 +14,8 @@ What was tried, with its numbers, including failures and wrong guesses. [`docs/`
 
 - [When the brain reads its socket](decisions/brain/brain_wakeups.md)
 - [Scheduling by demand, and aligning requests to batches](decisions/brain/demand_scheduling.md)
+- [Even batches, even phases and shorter margins](decisions/brain/even_batches.md)
+- [Leaving a slowed brain](decisions/brain/eviction.md)
 - [Isolating a robot whose input makes the policy fail](decisions/brain/fault_isolation.md)
 - [Full batches at a distance, and fresher plans](decisions/brain/fresh_plans.md)
 - [Held idle arms](decisions/brain/idle_hold.md)
@@ -54,17 +56,23 @@ What was tried, with its numbers, including failures and wrong guesses. [`docs/`
 - [Link control](decisions/link/link_control.md)
 - [Judging a path by its chunks](decisions/link/path_state.md)
 - [Margin on P4](decisions/link/recovery_margin.md)
+- [The tails of failovers, link returns and power-ons](decisions/link/recovery_tails.md)
 - [The robot's start delay, failover and continuity](decisions/link/robot_session.md)
+- [A full cell of video](decisions/link/video_cell.md)
+- [Which picture a frame refers to](decisions/link/video_references.md)
 
 ## Operations
 
+- [Chunk timings and task traces](decisions/operations/chunk_timings.md)
 - [Isolating robots from API clients](decisions/operations/client_isolation.md)
 - [What the dashboard knows after a leader change](decisions/operations/dashboard_state.md)
 - [The HTTP client stays on Beast](decisions/operations/http_client.md)
+- [Kubernetes](decisions/operations/kubernetes.md)
 - [Layout, names and build time](decisions/operations/layout.md)
 - [Deleting the code for old programs](decisions/operations/old_programs.md)
 - [The audit log, host names and secret rotation](decisions/operations/operator_access.md)
 - [Peer transport, timers and timestamps](decisions/operations/server_transport.md)
+- [Pause, stuck attempts and takeover](decisions/operations/takeover.md)
 - [Upgrades, and commands that reported a false success](decisions/operations/upgrades.md)
 
 ## Placement
@@ -72,6 +80,8 @@ What was tried, with its numbers, including failures and wrong guesses. [`docs/`
 - [The brains that a site desires](decisions/placement/autoscaling.md)
 - [Telling an idle arm of a task](decisions/placement/idle_assignment.md)
 - [Placement without a global master](decisions/placement/placement.md)
+- [Pools](decisions/placement/pools.md)
+- [Rollouts](decisions/placement/rollouts.md)
 - [Placement by demand, and task assignment that levels load](decisions/placement/task_leveling.md)
 - [Labels, groups and urgent tasks](decisions/placement/task_routing.md)
 - [Zones](decisions/placement/zones.md)
@@ -82,13 +92,17 @@ What was tried, with its numbers, including failures and wrong guesses. [`docs/`
 - [Joining a model's actions to the committed motion](decisions/policy/openpi_join.md)
 - [Policy adapters: Python workers and openpi](decisions/policy/policy_adapters.md)
 - [Hiding secrets from a policy's process](decisions/policy/policy_isolation.md)
+- [Policy outputs and state](decisions/policy/policy_outputs.md)
 - [NumPy 2, wheels and cross builds](decisions/policy/python_packaging.md)
+- [The video codec](decisions/policy/video_codec.md)
+- [Worker caches and two-stage policies](decisions/policy/worker_caches.md)
 
 ## Robot
 
 - [The grip across a restart or a reset](decisions/robot/grip_across_restarts.md)
 - [Motion supervision: an arm that does not follow, and a loop that is not punctual](decisions/robot/motion_supervision.md)
 - [The permit gate, and arms with contact](decisions/robot/permit_gate.md)
+- [Recording and replay](decisions/robot/recording.md)
 - [Robot runtime: a tick that never waits, and a permit that cannot grasp twice](decisions/robot/robot_runtime.md)
 - [The arm's motion under slow policies](decisions/robot/slow_policy_motion.md)
 

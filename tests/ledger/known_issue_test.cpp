@@ -1,4 +1,4 @@
-// Each test expects the failure of a promise, as the README's known issues describe it.
+// Each test expects the failure of a promise, as docs/known_issues.md describes it.
 
 #include <gtest/gtest-spi.h>
 

@@ -1,4 +1,4 @@
-// Each KnownIssueTest shows a known issue of the README, and fails once that issue is fixed.
+// Each KnownIssueTest shows an entry of docs/known_issues.md, and fails once that is fixed.
 #include <gtest/gtest-spi.h>
 
 #include <algorithm>
