@@ -5,6 +5,7 @@
 
 #include "motion/target_motion.h"
 #include "protocol/conversion.h"
+#include "protocol/recovery_limit.h"
 #include "support/common/check.h"
 
 namespace fleetbrain {
@@ -16,6 +17,7 @@ constexpr int kCommandLeadTickCount = 2;
 }  // namespace
 
 void OperatorSession::handle_takeover(RobotTime now, Epoch epoch) {
+  unanswered_time_ = RobotTime::max();
   const bool is_new = context_.leases.start_takeover(epoch);
   const bool was_active =
       context_.shared.is_taken_over.exchange(is_active(), std::memory_order_relaxed);
@@ -53,6 +55,11 @@ void OperatorSession::fill_sync_request(RobotTime now, proto::SyncRequest& reque
   }
   const RobotOptions& options = context_.options;
   next_observation_time_ = now + from_seconds(1 / options.rate_hz);
+  // On a path that drops large messages, only a small sync can fetch the end of the takeover.
+  if (now - 2 * kMaxRecoveryStep > unanswered_time_) {
+    return;
+  }
+  unanswered_time_ = std::min(unanswered_time_, now);
   context_.shared.snapshots.fetch_value();
   const MotionSnapshot& snapshot = context_.shared.snapshots.get_read_buffer();
   if (!snapshot.time || now - *snapshot.time > options.horizon / 2) {

@@ -35,6 +35,7 @@ class OperatorSession {
   SessionContext context_;
   ChunkSession& chunks_;
   RobotTime next_observation_time_;
+  RobotTime unanswered_time_ = RobotTime::max();  // Of the first observation since a reply.
   bool is_observation_ready_ = true;
   std::uint64_t scene_version_ = 0;       // Of the prepared observation.
   std::deque<ChunkHeader> observations_;  // Those that a command can still answer, oldest first.
