@@ -17,6 +17,17 @@ shows no fix. `.ci/expected_failures.txt` lists the failures among CI's seeds 1 
 The two runs also had three findings of P3 with reused ids, and one position jump (900005260). They preceded other fixes to retention and motion.
 Two of the three, 900003553 and 900004286, were rerun after those, and passed on 16 values of `seed` each. Their causes were not traced.
 
+In 0.5.0, after [five further rules](../decisions/link/recovery_tails.md#p4), 9 of the 7,214 seeds from 20001 violated P4, or 12 in 10,000. **The target of 1 is missed.** About 5,900 seeds from 3001 had 10
+before those rules, so the rate did not fall measurably. The fuzzer has gained video, policy states and takeovers meanwhile.
+
+| Seeds | Cause |
+|---|---|
+| 23345, 26149 | [Fixed since](../bugs/0.5.0/bug_takeover_never_ends_behind_policer.md) |
+| 20550, 21096 | Requests after a failover exceed a tight policer. The robot takes that for a fault of the path and moves again, which resets its count of losses. Keeping the count gave 9 violations against 11 in 66 reruns, and was not kept |
+| 21483, 22658 | Scene changes, with a key frame behind a policer or with frames that take 200 ms |
+| 21570 | A stalled owner at a horizon of 2 s, among other faults. Its end was not traced |
+| 22739, 27214 | Not traced |
+
 ## Causes
 
 The named scenarios are expected failures in `tests/sim/virtual/regressions/`.
@@ -28,7 +39,6 @@ The named scenarios are expected failures in `tests/sim/virtual/regressions/`.
 | P8 | `copy_ends_before_restart_600010053` | Two running copies of the owner get the same requests, and each fails two batches. It happens on 2 of seeds 1-30, before and after the change of timing that made it happen on the file's own seed | None tried: neither copy knows of the other |
 | P8 | 900002703, 900003967 | Several workers run inputs of one robot at once | None tried |
 | P4 | `loss_after_boot_on_long_route_500006952`, 2938 | A boot, a probe and a chunk take a long round trip each | Measuring the round trip during the boot fixed the scenario, but [made chunks late at a power-on](../bugs/0.4.0/bug_slow_recovery_on_long_routes.md#measurements) |
-| P4 | `stall_at_long_horizon` | A stalled owner is detected late | Bounds of 1 s fixed it, but [stopped the arms of slow policies](../bugs/0.4.0/bug_slow_recovery_on_long_routes.md#measurements) |
 | P4 | 900000658 | The robot serves a quarantine while the checker expects its return | None tried |
 
 The other violations of P4 were not traced: 900000703, 900003100, 900003107, 900003357, 900005820, 900006778, 900007130 and 900007365.

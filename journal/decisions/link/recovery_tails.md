@@ -71,6 +71,10 @@ Seeds 201-203, which no experiment had used. The [scheduler](../brain/fresh_plan
 three seeds, the last arm's gap ended at 895, 393 and 696 ms; the second also lost its first chunk. The first cannot meet 800 ms by any protocol that spreads boots.
 Without gaps the cold start was 649-695 ms on seeds 101-102. Retries of a boot are 225 ms apart, because a silent cell can be a collapsed one.
 
+Seeds 301 and 302 of `busy_fleet` later missed the failover's limit, on a newer commit; their values were not kept. Its p99 is the maximum of about 54 arms.
+
+**Cost.** A pause of an owner for 120 ms now moves more of its arms: 1.48 owner changes for each of 30 arms in nine pauses, against 0.33. A pause of 60 ms moves none.
+
 ## A path with random loss
 
 With 30% loss behind one WAN, robots stayed with their owner until they fell back, because each chunk that passed reset the count of failures. After the move, the first request
