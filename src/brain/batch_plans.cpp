@@ -74,6 +74,10 @@ void BatchPlans::stamp_chunks(BrainTime now, std::span<const PolicyChunk> chunks
     if (job.is_valid) {
       const std::lock_guard lock(job.robot->plan_mutex);
       job.stamp = job.robot->plan.stamp_chunk(now, *joints_, job.request, chunks[index]);
+      // From here on a probe can fetch the chunk, and a request can continue it.
+      if (job.stamp) {
+        job.robot->attachments.record_chunk(job.request, chunks[index]);
+      }
     }
   }
 }

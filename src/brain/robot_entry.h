@@ -141,8 +141,9 @@ struct RobotEntry {
   InputCheck input_check = InputCheck::kUnchecked;
   Duration decoding_time{};  // Of its newest job; see DecodingStage.
   ClockMapping clock;
-  int batch_count = 0;    // The BatchPlans that refer to it.
-  std::mutex plan_mutex;  // Guards `plan`. The core holds it during each of the robot's messages.
+  int batch_count = 0;  // The BatchPlans that refer to it.
+  // Guards `plan` and `attachments`. The core holds it during each of the robot's messages.
+  std::mutex plan_mutex;
   PlanChain plan;
   AttachmentChain attachments;
   // Allocated apart, so that the passes of a plan over all robots read compact memory.

@@ -15,6 +15,7 @@ TEST(PriorityMutexTest, ExcludesBothPrioritiesAndLosesNoWaiter) {
     PriorityMutex mutex(spin_time);
     int count = 0;
     std::vector<std::jthread> threads;
+    threads.reserve(kThreadCount);
     for (int index = 0; index < kThreadCount; ++index) {
       threads.emplace_back([&, has_priority = index % 2 == 0] {
         for (int step = 0; step < kIncrementCount; ++step) {

@@ -26,6 +26,7 @@ void BatchDispatcher::reply_to_batch(BrainTime now, const WorkerBatch& batch,
     const RequestContext& request_context = batch.request_contexts[index];
     if (has_valid_chunk_[index] &&
         (stamps_[index] || !state_.isolation.find_refusal(now, request_context))) {
+      const std::lock_guard lock(state_.robots.find_robot(request_context.robot_key)->plan_mutex);
       replies_.send_chunk(now, request_context, (*chunks)[index], stamps_[index]);
     } else if (replies_.refuse_if_quarantined(now, request_context)) {
       continue;
@@ -82,7 +83,7 @@ void BatchDispatcher::handle_batch_completion(BrainTime now, std::size_t worker_
   std::vector<RequestContext> stale_requests;
   for (std::size_t index = 0; index < stamps_.size(); ++index) {
     if (has_valid_chunk_[index]) {
-      replies_.record_stamp(now, batch.request_contexts[index], (*chunks)[index], stamps_[index]);
+      replies_.record_stamp(now, batch.request_contexts[index], stamps_[index]);
     }
     // A request that has waited for this one is replaced if a fresh one would start about as soon.
     // A trial always needs a fresh one, because the robot may have moved meanwhile.

@@ -174,13 +174,12 @@ void ReplySender::fill_schedule(BrainTime now, const RequestContext& request_con
 }
 
 void ReplySender::record_stamp(BrainTime now, const RequestContext& request_context,
-                               const PolicyChunk& chunk, const std::optional<ChunkStamp>& stamp) {
+                               const std::optional<ChunkStamp>& stamp) {
   RobotEntry* robot = state_.robots.find_robot(request_context.robot_key);
   RobotService& service = robot->service;
   service.timing.finish_time = now;
   service.timing.coverage_deadline = request_context.get_coverage_deadline();
   if (stamp) {
-    robot->attachments.record_chunk(request_context, chunk);
     ++service.chunk_count;
     robot->input_check = stamp->is_hold ? robot->input_check : InputCheck::kPassed;
     service.chunk_horizon = stamp->expiry_delay;

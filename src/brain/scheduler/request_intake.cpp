@@ -254,7 +254,7 @@ void RequestIntake::hold_position(BrainTime now, QueuedRequest& request, RobotEn
   robot.plan.plan_hold(request.context, held_chunk_);
   const std::optional<ChunkStamp> stamp =
       robot.plan.stamp_chunk(now, state_.policy.joints, request.context, held_chunk_);
-  replies_.record_stamp(now, request.context, held_chunk_, stamp);
+  replies_.record_stamp(now, request.context, stamp);
   replies_.send_chunk(now, request.context, held_chunk_, stamp);
 }
 
