@@ -111,7 +111,7 @@ void PlanChain::fill_input(Joints joints, const RequestContext& request, Duratio
       remaining_time > 0ns ? std::min<std::int64_t>(remaining_time / step_ + 1, kMaxWaypointCount)
                            : 0,
       input.previous_plan);
-  if (request.is_recorded) {
+  if (request.is_recorded && request.sequence == sequence_) {
     input_summary_ = summarize_input(input);
   }
 }

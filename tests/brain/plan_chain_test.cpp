@@ -80,12 +80,15 @@ auto match_positions(const std::vector<float>& expected) {
 TEST_F(PlanChainTest, FillingASupersededInputKeepsTheNewerSpliceTime) {
   MotionPlan motion = make_motion(1);
   ASSERT_TRUE(chain.adopt_plan(joints, request, motion));
+  request.is_recorded = true;
   const RequestContext old_request = request;
   advance_request(0ms);
   ASSERT_TRUE(dispatch_request(make_motion(1)));
   chain.fill_input(joints, old_request, 40ms, input);
   EXPECT_FALSE(chain.stamp_chunk(kBrainStart + 50ms, joints, old_request, make_chunk(0.04F, 1)));
-  EXPECT_THAT(stamp_chunk(50ms, make_chunk(0.1F, -1)), match_stamp(100ms, 0ms));
+  const std::optional<ChunkStamp> stamp = stamp_chunk(50ms, make_chunk(0.1F, -1));
+  EXPECT_THAT(stamp, match_stamp(100ms, 0ms));
+  EXPECT_EQ(stamp.value_or(ChunkStamp{}).input_summary.delay, 100ms);
 }
 
 TEST_F(PlanChainTest, GivesThePolicyTheMotionBeforeAndAfterTheSplice) {
