@@ -71,4 +71,4 @@ server, took 2.4-3.0 ms of CPU a request, and 6.2-6.8 in 0.4.0. The slow stand-i
   160 the next message, and the rest wake-ups and parsing; Python reads and builds the batch in 260. The timed wait also overshoots by 0.2-0.4 ms, which counts as idle. 95% needs
   0.85 ms. Only a scheduler that commits a batch before its predecessor ends can hide the round trip.
 - **Small frames.** A request takes 900 us in its decoder and 320 elsewhere, so 10 cores allow 8,200 a second. At 6,000, a worker waits 570 us for the core's mutex after each batch,
-  and decoders wait for it too. A sharded receive path would remove that.
+  and decoders wait for it too. A sharded receive path would remove that; [its figures](../brain/receive_shards.md#cameras) are later.
