@@ -81,7 +81,7 @@ and for 25, 1 and 75 s in those of 0.4.0. No chunk or image was wrong. Rates are
 | The same, avoidable fallback | 36%, 17%, 56% | 0.7%, 0.02%, **62%** | |
 
 On one core, 12,000 arms of SDK 0.4.0 got 24,000 against 42,000 for 4,200 arms, in one earlier run. The recovery from the decoding limit was not measured.
-One run of an early generator against a brain under ThreadSanitizer counted 24 wrong chunks. It printed no cause then, and no later run has had one.
+The first generator counted wrong chunks in two runs with late chunks: it moved the first knot of its committed motion. No run has had one since that was fixed.
 
 ## What stands in the way
 
