@@ -26,7 +26,9 @@ before those rules, so the rate did not fall measurably. The fuzzer has gained v
 | 20550, 21096 | Requests after a failover exceed a tight policer. The robot takes that for a fault of the path and moves again, which resets its count of losses. Keeping the count gave 9 violations against 11 in 66 reruns, and was not kept |
 | 21483, 22658 | Scene changes, with a key frame behind a policer or with frames that take 200 ms |
 | 21570 | A stalled owner at a horizon of 2 s, among other faults. Its end was not traced |
-| 22739, 27214 | Not traced |
+| 22739 | An owner fails during the slow start, whose period is 1 s at this rate |
+| 27214 | A failover behind a policer, and then two scene changes |
+| 4583 | An owner fails on a busy link with 5% loss, where the five rounds of probes are a round trip apart. [Sending them together](../decisions/link/recovery_tails.md#what-failed) harmed contended cells |
 
 ## Causes
 
