@@ -45,8 +45,43 @@ Other parts of the product changed between the runs, so a row is not the gain of
 Filling to 0.8 put more arms on the region with 30% loss. Leaving such a zone was also measured alone, in a quarter of the fleet with only that fault
 for 10 of 16 s: 430 ppm became 87, and 9.56 Hz became 9.36.
 
-## Many sites
+## `edge_cloud_10x`
 
-`edge_cloud_10x` was not run. Its 60 sites and 590 brains ran with an eighth of the arms, one worker each, 256-byte observations and no fault, for 12 s:
-4.8 ppm, 9.95 Hz, 65% of the chunks from home, and 138 s of CPU time. Messages and directory sizes were not measured. By design a joined brain
-reports to six sites in both fleets, and to further ones only while they lack capacity or have leases on it.
+Seed 11 at commit 8105f5bb, once: 40,000 arms, 60 sites and 590 brains at the start. It took 8,485 s of CPU time, 45 minutes on 6 threads of a busy host, and 8.5 GB.
+No promise was violated, and all 899,905 picks were saved once. **It missed two of eight limits, and the limit on directory state.** That commit lacks the robot's rule
+to leave a lossy path. The fallback was not traced.
+
+| | Limit | `edge_cloud_10x` | `edge_cloud`, same commit, seed 13 |
+|---|---|---|---|
+| Working arms, ppm | 25 | **25.6** | 15.6 |
+| Worst site, ppm | 100 | **108** | 19.7 |
+| Hz | 8.8 | 9.22 | 8.99 |
+| Workers | 4,500 | 4,211 | 431 |
+| Failover p99, ms | 650 | 475 | 542 |
+| Worst site's picks in 10 s | 80% | 82% | 86% |
+| Messages a second from a brain to others: mean, maximum | Double | 249, 2,455 | 221, 2,073 |
+| Brains that report to a site within 10 s: mean, maximum | Double | 54, **241** | 31, 35 |
+
+The last two rows are from `--trace` and `benchmarks/peer_traffic.py`. The directory grows only late in the run:
+
+| Time, s | Mean | Maximum | |
+|---|---|---|---|
+| Until 75 | 27-30 | 64-68 | Through the WAN outages and preemptions |
+| 85 | 40 | 82 | A region has 30% loss from 82 to 92 s |
+| 105 | 103 | 202 | The other drops large packets from 98 to 108 s |
+| 125 | 143 | 238 | No fault |
+
+[The open entry](../open/limit_directory_after_evacuation.md) has the probable cause.
+
+| Working arms, ms | p50 | p90 | p99 | Last |
+|---|---|---|---|---|
+| Uplink | 8.4 | 35 | 40 | 442 |
+| Queue | 6.9 | 23 | 46 | 196 |
+| Model | 72 | 100 | 114 | 188 |
+| Downlink | 5.6 | 32 | 36 | 691 |
+| Observation to arrival | 107 | 152 | 194 | 696 |
+| Arrival to start | 21 | 32 | 42 | 319 |
+| Power-on to the first chunk, all arms | 563 | 876 | 954 | 1,554 |
+| WAN lost to the next owner's first chunk, all arms | 312 | 376 | 479 | 846 |
+
+Up to the 99th percentile, these are about those of `edge_cloud`. The model takes two thirds of a chunk's time.
