@@ -7,7 +7,7 @@ Model-reviewed. It covers `ShardService`, `SocketDriver`, `PacketShard`, `Priori
 **A chunk could be sent without its outputs and state.** A worker stamps its chunks before it has the core's mutex, and the core recorded their attachments
 afterwards. If the batch was overdue and the brain not stalled, a probe in between was answered with that chunk. A request of that robot on another worker
 could likewise continue it with an empty state. The first case was reproduced with `BrainHarness`, three workers and a batch that was 270 ms old; the second
-was found by reading. No test had the real driver's order, because only `ChunkService` overrides `take_plans`.
+was found by reading. No test had the real driver's order, because only `ChunkService` overrides `take_plans`. The attachments are now recorded with the stamp, and `batch_plans_test` has that order.
 
 ## Read, without a finding
 

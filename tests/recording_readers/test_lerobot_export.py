@@ -3,6 +3,7 @@
 import json
 import subprocess
 import sys
+import time
 from pathlib import Path
 from typing import Any
 
@@ -37,7 +38,7 @@ class PositionCameraArm(ToyArm):
 
 @pytest.fixture(scope="module")
 def recordings(tmp_path_factory: pytest.TempPathFactory) -> Path:
-    """Two picks, and one that fails."""
+    """Two picks, one that fails, and one whose control loop stalls."""
     directory = tmp_path_factory.mktemp("recordings")
     cluster = LocalCluster(tmp_path_factory.mktemp("cluster"), brain_count=1)
     cluster.bootstrap_brains()
@@ -55,6 +56,12 @@ def recordings(tmp_path_factory: pytest.TempPathFactory) -> Path:
             run_until(arm, lambda tick: tick.sequence > sequence + 3)
             runtime.set_accepting_tasks(False)
             assert runtime.report_outcome(PickOutcome.FAILED)
+            run_until_saved(arm, 3)
+            runtime.set_accepting_tasks(True)
+            submit_task(cluster, "t4")
+            run_until(arm, lambda tick: tick.task)
+            time.sleep(1.2)
+            arm.run_tick()
     finally:
         cluster.stop_brains()
     return directory
@@ -151,6 +158,7 @@ def test_bad_input_is_named_and_leaves_no_dataset(recordings: Path, tmp_path: Pa
             ((directory, incident_path), "not of a whole pick"),
             ((directory, tmp_path / "absent"), "No such file"),
             (("--camera", "mask", directory, recordings), "no RGB image named 'mask'"),
+            (("--outcome", "withdrawn", directory, recordings), "it has no tick for"),
             (("--outcome", "unknown", directory, recordings), "is a usable pick")]:
         result = run_export(*arguments)
         assert result.returncode == 2 and expected_message in result.stderr, result

@@ -69,6 +69,10 @@ class Episode:
         if len(event_times_ns) != 2:
             raise RecordingError("the recording lacks the start or the end of its attempt")
         self.start_time_ns, self.end_time_ns = event_times_ns
+        # The recorder has dropped the ticks of a long gap, or the control loop has stalled.
+        tick_times_ns = [tick.time_ns for tick in self.ticks
+                         if self.start_time_ns < tick.time_ns < self.end_time_ns]
+        self.max_tick_gap_s = np.diff(sorted(tick_times_ns + event_times_ns)).max() / 1e9
         self.was_taken_over = any(
             tick.body.is_taken_over for tick in self.ticks
             if self.start_time_ns <= tick.time_ns <= self.end_time_ns)

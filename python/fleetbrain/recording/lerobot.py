@@ -9,6 +9,7 @@ from fleetbrain.recording.episodes import Episode
 from fleetbrain.recording.messages import read_metadata
 
 ERROR_EXIT_STATUS = 2
+MAX_TICK_GAP_S = 1
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -56,6 +57,10 @@ def export_dataset(arguments: argparse.Namespace, directory: Path) -> str:
             if metadata["trigger"] == "pick" and metadata.get("outcome") not in arguments.outcomes:
                 continue
             episode = Episode(path)
+            if episode.max_tick_gap_s > MAX_TICK_GAP_S:
+                print(f"warning: {path} is skipped: it has no tick for "
+                      f"{episode.max_tick_gap_s:.1f} s", file=sys.stderr)
+                continue
             if episode.was_taken_over:
                 print(f"warning: {path} is skipped, because it has no images of its takeover",
                       file=sys.stderr)

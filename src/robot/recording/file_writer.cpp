@@ -18,7 +18,8 @@ FileWriter::PartialFile& FileWriter::find_or_start_file(const RecordingSegment& 
     const Duration clock_offset =
         std::chrono::system_clock::now().time_since_epoch() - read_boot_clock();
     const WallTime wall_time{segment.trigger_time.time_since_epoch() + clock_offset};
-    PartialFile file{directory_.make_path(wall_time, segment.trigger, segment.task_id),
+    PartialFile file{directory_.make_path(directory_.choose_name_time(wall_time), segment.trigger,
+                                          segment.task_id),
                      RecordingEncoder(clock_offset), FileDescriptor()};
     file.path += RecordingDirectory::kPartialSuffix;
     file.encoder.add_message(

@@ -11,10 +11,34 @@
 #include "support/common/check.h"
 
 namespace fleetbrain {
+namespace {
+
+constexpr const char* kNameTimeFormat = "%Y%m%dT%H%M%S.";
+
+// Returns the epoch if `text` does not start with a time that WallTime can hold.
+WallTime parse_name_time(const std::string& text) {
+  std::istringstream stream(text);
+  stream.imbue(std::locale::classic());
+  std::tm fields{};
+  std::uint32_t microseconds = 0;
+  if (!(stream >> std::get_time(&fields, kNameTimeFormat) >> microseconds)) {
+    return {};
+  }
+  const std::time_t seconds = timegm(&fields);
+  return seconds >= 0 && seconds < (Duration::max() - 24h) / 1s
+             ? WallTime{seconds * 1s + microseconds * 1us}
+             : WallTime{};
+}
+
+}  // namespace
 
 std::string format_task_tag(std::string_view task_id) {
   constexpr std::size_t kDigitCount = 16;
   return format_key(derive_key({}, "task", task_id)).substr(0, kDigitCount);
+}
+
+WallTime RecordingDirectory::choose_name_time(WallTime time) {
+  return newest_name_time_ = std::max<WallTime>(time, newest_name_time_ + 1us);
 }
 
 std::filesystem::path RecordingDirectory::make_path(WallTime time, Trigger trigger,
@@ -24,7 +48,7 @@ std::filesystem::path RecordingDirectory::make_path(WallTime time, Trigger trigg
   gmtime_r(&seconds, &fields);
   std::ostringstream name;
   name.imbue(std::locale::classic());
-  name << name_prefix_ << std::put_time(&fields, "%Y%m%dT%H%M%S.") << std::setfill('0')
+  name << name_prefix_ << std::put_time(&fields, kNameTimeFormat) << std::setfill('0')
        << std::setw(6) << time.time_since_epoch() % 1s / 1us << "Z-"
        << (task_id.empty() ? "" : format_task_tag(task_id) + "-") << get_trigger_name(trigger)
        << ".mcap";
@@ -71,6 +95,13 @@ Result<> RecordingDirectory::delete_old_files(
       FileGroup& group = name.ends_with("-pick.mcap") ? picks : incidents;
       group.sizes[path] = size;
       group.byte_count += size;
+    }
+  }
+  for (const FileGroup* group : {&picks, &incidents}) {
+    if (!group->sizes.empty()) {
+      const std::string name = group->sizes.rbegin()->first.filename();
+      newest_name_time_ =
+          std::max(newest_name_time_, parse_name_time(name.substr(name_prefix_.size())));
     }
   }
   if (byte_count > options_.max_directory_bytes) {

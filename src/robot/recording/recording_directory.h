@@ -21,6 +21,9 @@ class RecordingDirectory {
   RecordingDirectory(RecordingOptions options, std::string name_prefix)
       : options_(std::move(options)), name_prefix_(std::move(name_prefix)) {}
 
+  // Files are deleted in the order of their names, and the wall clock can step back. Returns
+  // `time`, or one after that of every name that this function or reserve_bytes has seen.
+  WallTime choose_name_time(WallTime time);
   [[nodiscard]] std::filesystem::path make_path(WallTime time, Trigger trigger,
                                                 std::string_view task_id = {}) const;
   // Creates the directory, and deletes recordings other than `open_paths` until `byte_count` more
@@ -41,6 +44,7 @@ class RecordingDirectory {
 
   RecordingOptions options_;
   std::string name_prefix_;
+  WallTime newest_name_time_;
   std::uint64_t deleted_count_ = 0;
 };
 

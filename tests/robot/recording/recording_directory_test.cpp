@@ -36,6 +36,22 @@ TEST_F(RecordingDirectoryTest, PicksDoNotDisplaceAnIncident) {
   EXPECT_EQ(directory.get_deleted_count(), 7);
 }
 
+TEST_F(RecordingDirectoryTest, ClockStepBackDeletesTheOldFilesFirst) {
+  constexpr Duration kFutureTime = 24h * 365 * 70 + 123456us;
+  for (int index = 0; index < 5; ++index) {
+    add_file(kFutureTime + index * 1s, Trigger::kCall);
+  }
+  ASSERT_TRUE(directory.reserve_bytes(0, {}));
+  std::vector<std::filesystem::path> paths;
+  for (const Duration time : {3s, 2s, 1s}) {
+    const WallTime name_time = directory.choose_name_time(WallTime{time});
+    paths.push_back(add_file(name_time.time_since_epoch(), Trigger::kCall));
+  }
+  EXPECT_EQ(paths[0], directory.make_path(WallTime{kFutureTime + 4s + 1us}, Trigger::kCall));
+  EXPECT_THAT(paths, testing::Each(testing::Truly([](const auto& path) { return exists(path); })));
+  EXPECT_EQ(directory.choose_name_time(WallTime{kFutureTime + 1h}), WallTime{kFutureTime + 1h});
+}
+
 TEST_F(RecordingDirectoryTest, DeletesNeitherOpenFilesNorThoseOfOthers) {
   const auto open_path = add_file(1s, Trigger::kCall, RecordingDirectory::kPartialSuffix);
   const auto old_path = add_file(2s, Trigger::kCall);

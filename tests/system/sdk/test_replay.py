@@ -13,7 +13,7 @@ import numpy as np
 import pytest
 
 from arm_driver import run_until, start_runtime, submit_task
-from fleetbrain.policy import Chunk, Joint, Observation
+from fleetbrain.policy import Chunk, Joint, Observation, Purpose
 from fleetbrain.recording import RecordingError, read_exchanges, read_messages, replay_policy
 from fleetbrain.recording.replay import compute_position_errors
 from fleetbrain.robot import JpegOptions, RecordingOptions, VideoOptions
@@ -95,7 +95,8 @@ def run_replay(*arguments: object) -> "subprocess.CompletedProcess[str]":
 @pytest.mark.parametrize("trigger, min_count", [("pick", 40), ("call", 5)])
 def test_inputs_equal_those_of_the_brain(run_directory: Path, trigger: str, min_count: int) -> None:
     inputs = {np.float32(chunk.positions).tobytes(): observation
-              for observation, chunk in read_policy_log(run_directory / "log")}
+              for observation, chunk in read_policy_log(run_directory / "log")
+              if observation.purpose == Purpose.CONTROL}
     path = find_recording(run_directory, trigger)
     exchanges = [exchange for exchange in read_exchanges(path, PROGRAM) if exchange.is_exact]
     assert len(exchanges) >= min_count
