@@ -24,6 +24,7 @@ What was tried, with its numbers, including failures and wrong guesses. [`docs/`
 - [Lost chunks, and the regressions of the late start](decisions/brain/lost_chunks.md)
 - [Overload by small packets](decisions/brain/packet_overload.md)
 - [The packet path: MTU, speed and its limit](decisions/brain/packet_path.md)
+- [One receive path in shards, and its overload](decisions/brain/receive_shards.md)
 - [Scheduling and failover: what each mechanism gains](decisions/brain/scheduling.md)
 - [Timing margins: the last misses of the late start](decisions/brain/timing_margins.md)
 - [Porting the brain's timing rules from commit 1cf4112a](decisions/brain/timing_port.md)

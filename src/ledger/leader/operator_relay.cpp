@@ -85,6 +85,7 @@ void OperatorRelay::fill_sync_reply(RobotId robot_id, proto::SyncReply& reply) c
 
 void OperatorRelay::expire_steps(BrainTime now) {
   std::vector<RobotId> robot_ids;  // A callback can change relays_.
+  robot_ids.reserve(relays_.size());
   for (const auto& entry : relays_) {
     robot_ids.push_back(entry.first);
   }

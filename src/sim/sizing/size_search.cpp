@@ -75,8 +75,8 @@ std::uint32_t get_ample_zone_size(const Scenario& scenario, std::uint32_t zone) 
       });
   const double demand_hz = static_cast<double>(robot_count) * scenario.control.rate_hz;
   const double count = std::ceil(demand_hz / kAmpleLoad / get_brain_capacity_hz(scenario, zone));
-  const auto max_count = static_cast<double>(kMaxBrainCount / list_zones(scenario).size());
-  return std::max(static_cast<std::uint32_t>(std::min(count, max_count)),
+  const std::size_t max_count = kMaxBrainCount / list_zones(scenario).size();
+  return std::max(static_cast<std::uint32_t>(std::min(count, static_cast<double>(max_count))),
                   get_zone_size(scenario, zone));
 }
 
