@@ -29,7 +29,7 @@ apart, a stall of large requests, and 90 ms more margin. No arm waited long for 
 | An idle arm's late start of 320 ms | Not after a failover |
 | Probes up to 1.5 periods apart in an outage | At most one period |
 | 0-200 ms before the first request, after a boot that was already spread | Only if the boots' spread is below 200 ms |
-| 90 ms of margin for the first chunk | In proportion to the minimum size, from 30 ms |
+| 90 ms of margin for the first chunk | In proportion to the minimum size, from 30 to 250 ms |
 
 | The first 9 s of `two_racks`, seed 101 | Avoidable ppm | Failover p99, ms | Longest recovery |
 |---|---|---|---|
@@ -43,6 +43,9 @@ apart, a stall of large requests, and 90 ms more margin. No arm waited long for 
 | None | 1,033; 958; 884; 873 |
 | Only the spread | 769; 893; 879; 758 |
 | Only the margin | 958; 878; 879; 909 |
+
+Sweep seed 83 powers on 91 arms with 39 kB on one slow cell. With the margin limited to 90 ms, 6 of 48 reruns violated P5, as 2 of 12 did before these changes; with 250 ms, 1 does.
+A longer spread of the first requests did not help (2 of 12). Its cold start of about 5 s still misses its limit.
 
 The confirming rounds and the probes in an outage were added together: the failover's p99 of a quarter of `busy_fleet` went from 414 to 362 ms on seed 101.
 

@@ -87,8 +87,8 @@ Duration LinkController::predict_surge_delay() const {
   const bool is_large_start = !has_limits_ && demand_.limits_large_requests(level_);
   const double fraction = is_large_start ? start_.get_size_weight() : (may_collapse() ? 1 : 0);
   const bool returns_with_video = video_.is_active() && level_ < demand_.get_min_size_level();
-  return std::max(scale_duration(kSurgeDelay, returns_with_video ? 0.5 : fraction),
-                  kSurgeDelay / 3);
+  return std::clamp(scale_duration(kSurgeDelay, returns_with_video ? 0.5 : fraction),
+                    kSurgeDelay / 3, kMaxRecoveryStep);
 }
 
 void LinkController::record_uplink(RobotTime now, const Endpoint& destination,

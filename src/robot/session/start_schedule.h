@@ -13,11 +13,11 @@ namespace fleetbrain {
 class StartSchedule {
  public:
   StartSchedule(const RobotOptions& options, Random& random)
-      : size_weight_(std::min(
+      : size_weight_(
             static_cast<double>(options.min_observation_bytes.value_or(options.observation_bytes)) /
-                kMaxSpreadBytes,
-            1.0)),
-        boot_delay_(scale_duration(kMaxBootSpread, size_weight_ * random.draw_fraction())) {}
+            kMaxSpreadBytes),
+        boot_delay_(
+            scale_duration(kMaxBootSpread, std::min(size_weight_, 1.0) * random.draw_fraction())) {}
 
   void record_message(RobotTime now, Random& random) {
     if (!first_request_time_) {
@@ -27,7 +27,7 @@ class StartSchedule {
     }
   }
 
-  // From 0 for a robot without sensor data to 1 for one whose smallest requests can fill a cell.
+  // In proportion to the smallest requests, and 1 if those can fill a cell.
   [[nodiscard]] double get_size_weight() const { return size_weight_; }
   [[nodiscard]] Duration get_boot_delay() const { return boot_delay_; }
   [[nodiscard]] RobotTime get_first_request_time() const {

@@ -166,6 +166,16 @@ TEST(LinkControllerTest, StartsAtTheMinimumDemandIfRequestsAreFragmented) {
   }
 }
 
+TEST(LinkControllerTest, TheQueueThatAPowerOnExpectsGrowsWithTheMinimumSize) {
+  const auto get_initial_probe_interval = [](std::size_t min_bytes) {
+    RobotOptions options = make_link_options(kNominalBytes, min_bytes);
+    return LinkController(options, /*random_seed=*/1).get_min_probe_interval();
+  };
+  EXPECT_EQ(get_initial_probe_interval(6000), 45ms);
+  EXPECT_EQ(get_initial_probe_interval(24'000), 180ms);
+  EXPECT_EQ(get_initial_probe_interval(60'000), kMaxRecoveryStep);
+}
+
 TEST(LinkControllerTest, SmallRequestsStartAtALowerIdleRate) {
   ScriptedLink link(256, 256, /*exchange_count=*/1);
   EXPECT_GT(link.controller.get_min_period(kIdle), 170ms);
