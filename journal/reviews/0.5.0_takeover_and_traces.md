@@ -25,3 +25,6 @@ and fuzzer stage; and each removed or changed line of the tests of the API, the 
 | The fuzzer never combines a takeover with a restore | Not covered |
 
 The test of Prometheus's alert has moved, and keeps its assertions.
+
+Since then, a command for an old observation gets a refusal, the message names the camera frame, and the excuse for a missed report no longer covers a takeover.
+The other findings are open.

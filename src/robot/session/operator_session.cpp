@@ -28,6 +28,7 @@ void OperatorSession::handle_takeover(RobotTime now, Epoch epoch) {
     // The chunks of the previous owner or operator end at once, and the arm brakes.
     context_.shared.scene_version.fetch_add(1, std::memory_order_acq_rel);
     observations_.clear();
+    command_sequence_ = {};
     refusal_.clear();
     next_observation_time_ = now;
   }
@@ -104,10 +105,16 @@ void OperatorSession::fill_sync_request(RobotTime now, proto::SyncRequest& reque
 }
 
 void OperatorSession::handle_command(RobotTime now, const proto::OperatorCommand& command) {
-  const auto observation =
-      std::ranges::find(observations_, PlanSequence{command.sequence()}, &ChunkHeader::sequence);
-  if (observation == observations_.end() || observation->lease.epoch != Epoch{command.epoch()} ||
-      observation->lease.epoch != context_.leases.get_takeover_epoch()) {
+  const PlanSequence sequence{command.sequence()};
+  // Each reply repeats the newest command.
+  if (!is_active() || Epoch{command.epoch()} != context_.leases.get_takeover_epoch() ||
+      sequence <= command_sequence_) {
+    return;
+  }
+  command_sequence_ = sequence;
+  const auto observation = std::ranges::find(observations_, sequence, &ChunkHeader::sequence);
+  if (observation == observations_.end()) {
+    refusal_ = "the command's observation had expired";
     return;
   }
   const Result<> result = publish_command(now, *observation, command);
@@ -137,8 +144,9 @@ Result<> OperatorSession::publish_command(RobotTime now, ChunkHeader header,
   const RobotOptions& options = context_.options;
   header.start_time = now + kCommandLeadTickCount * options.tick_period;
   if (header.start_time >= header.expiry_time) {
-    return Error{"the command arrived " + std::to_string((now - header.observation_time) / 1ms) +
-                 " ms after its observation, which had expired"};
+    return Error{
+        "the command's observation, or its oldest camera frame, had expired at an age of " +
+        std::to_string((now - header.expiry_time + options.horizon) / 1ms) + " ms"};
   }
   context_.shared.snapshots.fetch_value();
   const MotionSnapshot& snapshot = context_.shared.snapshots.get_read_buffer();

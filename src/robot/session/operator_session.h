@@ -39,6 +39,7 @@ class OperatorSession {
   bool is_observation_ready_ = true;
   std::uint64_t scene_version_ = 0;       // Of the prepared observation.
   std::deque<ChunkHeader> observations_;  // Those that a command can still answer, oldest first.
+  PlanSequence command_sequence_;
   std::vector<double> targets_;
   std::string refusal_;
 };

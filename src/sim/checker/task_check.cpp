@@ -34,8 +34,7 @@ bool may_miss_report(const RunContext& context, const PickEvent& grasp, Duration
          std::ranges::any_of(context.faults, [&](const AppliedFault& applied) {
            const Fault& fault = *applied.fault;
            const bool is_robot_fault =
-               is_kind(fault, kRobotRestart, kRobotClone, kRobotRevoke, kRobotPause,
-                       kRobotTakeover) &&
+               is_kind(fault, kRobotRestart, kRobotClone, kRobotRevoke, kRobotPause) &&
                includes_robot_id(context, applied, grasp.site, grasp.robot_id);
            const bool is_link_fault =
                fault.kind == kPartition ||

@@ -119,6 +119,18 @@ TEST_F(RobotTakeoverTest, LateCommandDoesNotRun) {
   EXPECT_THAT(observation.refusal(), HasSubstr("had expired"));
 }
 
+TEST_F(RobotTakeoverTest, CommandForAForgottenObservationGetsARefusal) {
+  take_over_robot();
+  const std::uint64_t sequence = observation.request().sequence();
+  cluster.run_for(3s);
+  steer_joint(kArmJoint, -1000);
+  is_steering = false;
+  command.set_epoch(epoch);
+  command.set_sequence(sequence);
+  expect_fallback_for(1s);
+  EXPECT_THAT(observation.refusal(), HasSubstr("had expired"));
+}
+
 TEST_F(RobotTakeoverTest, SecondOperatorFencesTheFirst) {
   take_over_robot();
   steer_joint(kArmJoint, -1000);
