@@ -118,4 +118,7 @@ minimum demand, no longer slows the recovery. A temporary patch stalled the virt
 |---|---|---|---|
 | None | 14.4; 12.4 | 8.2; 7.0 | 120 ppm, 8.04 Hz |
 | The mean while the size is at its minimum | 20; 20 | 10.5; 8.9 | 225 ppm, 7.75 Hz: it includes the cell's own queue |
-| **The mean of the first 3 s** | 15.2; 20 | 9.4; 11.1 | 161 ppm, 8.04 Hz |
+| The mean of the first 3 s | 15.2; 20 | 9.4; 11.1 | 161 ppm, 8.04 Hz |
+
+That still stalled a cell on one of five seeds each of `contended_cameras` and `contended_interference` (2,190 and 11,477 ppm). **The floor now applies only once the size
+rises.** On seeds 1-8 they then have 71-252 and 160-464 ppm, against 41-282 and 118-421 without any floor. The frames with emulated noise were not measured again.

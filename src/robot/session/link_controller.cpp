@@ -276,11 +276,12 @@ void LinkController::handle_sample(RobotTime now, Duration queueing_delay) {
 double LinkController::update_recovery(Duration elapsed, Duration target) {
   const Duration delay =
       delays_.get_mean() - std::max(get_path().get_jitter() - 2 * kTargetDelay, 0ns);
-  const double excess = get_path().has_jitter()
-                            ? std::max(divide_durations(delay - delays_.get_noise_floor(), target) -
-                                           kFaintDelayFraction,
-                                       0.0)
-                            : 0;
+  // A cell that limits the rate has a queue of its own near the minimum demand.
+  const Duration noise = level_ > demand_.get_min_size_level() ? 0ns : delays_.get_noise_floor();
+  const double excess =
+      get_path().has_jitter()
+          ? std::max(divide_durations(delay - noise, target) - kFaintDelayFraction, 0.0)
+          : 0;
   recovery_progress_ = std::clamp(recovery_progress_ + divide_durations(elapsed, kMemoryTime) -
                                       kRecoveryDecayRate * excess * to_seconds(elapsed),
                                   kStoppedRecovery, 1.0);
