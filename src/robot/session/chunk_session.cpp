@@ -115,7 +115,7 @@ PlanSequence ChunkSession::get_next_sequence() const {
 
 Result<> ChunkSession::send_request(RobotTime now) {
   const RobotOptions& options = context_.options;
-  cycle_.start_period(now);
+  cycle_.start_period(now, timing_.get_hold_time());
   is_link_stalled_ = false;
   // scene_version_ was read before the snapshot and the sensors are, so neither is older than it.
   context_.shared.snapshots.fetch_value();

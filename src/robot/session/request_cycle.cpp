@@ -18,15 +18,15 @@ RequestCycle::RequestCycle(Duration nominal_period, Duration horizon)
       retry_gap_(min_gap_),
       period_(nominal_period) {}
 
-void RequestCycle::start_period(RobotTime now) {
+void RequestCycle::start_period(RobotTime now, Duration hold_time) {
   // A late timer does not lower the rate.
   const bool is_periodic = now >= periodic_time_ && now < periodic_time_ + min_gap_;
   periodic_time_ = (is_periodic ? periodic_time_ : now) + period_;
   previous_time_ = now;
   extra_time_ = RobotTime::max();
-  // This request ages until the invited batch starts. A horizon of about three periods has no
-  // coverage for that, so the invited request must still replace it.
-  if (invited_time_ < now + horizon_ / 32 || period_ < horizon_ * 3 / 10) {
+  // This request ages until the invited batch starts. If the owner holds a request for half
+  // of the horizon, there is no coverage for that, so the invited request must still replace it.
+  if (invited_time_ < now + horizon_ / 32 || hold_time < horizon_ / 2) {
     invited_time_ = RobotTime::max();
   }
 }

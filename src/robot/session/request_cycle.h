@@ -31,8 +31,8 @@ class RequestCycle {
   }
   [[nodiscard]] Duration get_period() const { return std::max(period_, min_period_); }
 
-  // A request is sent or skipped at `now`.
-  void start_period(RobotTime now);
+  // A request is sent or skipped at `now`. `hold_time` is the one that the owner announces.
+  void start_period(RobotTime now, Duration hold_time);
   // `next_time` is that of the request after `sequence`, if the owner has named one.
   void set_schedule(PlanSequence sequence, Duration period, std::optional<RobotTime> next_time);
   // Extra requests may exceed the limit of `min_period`.
