@@ -121,4 +121,5 @@ minimum demand, no longer slows the recovery. A temporary patch stalled the virt
 | The mean of the first 3 s | 15.2; 20 | 9.4; 11.1 | 161 ppm, 8.04 Hz |
 
 That still stalled a cell on one of five seeds each of `contended_cameras` and `contended_interference` (2,190 and 11,477 ppm). **The floor now applies only once the size
-rises.** On seeds 1-8 they then have 71-252 and 160-464 ppm, against 41-282 and 118-421 without any floor. The frames with emulated noise were not measured again.
+rises.** On seeds 1-8 they then have 71-252 and 160-464 ppm, against 41-282 and 118-421 without any floor. Robots with a fixed size get no floor: with one, `contended_reboot`
+had 1,443-4,253 ppm against 1,031-1,156. The frames with emulated noise are then 17.6 and 18.2 kB at a share of 30%.

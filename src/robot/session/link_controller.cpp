@@ -276,8 +276,10 @@ void LinkController::handle_sample(RobotTime now, Duration queueing_delay) {
 double LinkController::update_recovery(Duration elapsed, Duration target) {
   const Duration delay =
       delays_.get_mean() - std::max(get_path().get_jitter() - 2 * kTargetDelay, 0ns);
-  // A cell that limits the rate has a queue of its own near the minimum demand.
-  const Duration noise = level_ > demand_.get_min_size_level() ? 0ns : delays_.get_noise_floor();
+  // Only image quality justifies the risk. A cell that limits rates has a queue from the start.
+  const double min_size_level = demand_.get_min_size_level();
+  const bool can_size_rise = min_size_level > LinkDemand::kIdleLevel && level_ <= min_size_level;
+  const Duration noise = can_size_rise ? delays_.get_noise_floor() : 0ns;
   const double excess =
       get_path().has_jitter()
           ? std::max(divide_durations(delay - noise, target) - kFaintDelayFraction, 0.0)
