@@ -116,7 +116,6 @@ def test_rows_and_videos_show_the_same_motion(recordings: Path, tmp_path: Path, 
         rows = pandas.read_parquet(directory / info["data_path"].format(**fields))
         assert set(rows) == set(info["features"]) - set(CAMERA_SHAPES)
         assert list(rows["index"]) == [len(all_actions) + row for row in range(episode["length"])]
-        assert not rows.intervention.any()
         assert set(rows.task_index) == set(rows.episode_index) == {index}
         if version == "v3.0":
             assert (episode["dataset_from_index"], episode["dataset_to_index"]) == (

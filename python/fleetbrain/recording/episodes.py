@@ -27,7 +27,6 @@ class Frame:
     images: Images
     image_age_s: float
     is_fallback: bool
-    is_taken_over: bool
 
 
 def select_images(tensors: dict[str, Any], camera_names: Collection[str] | None) -> Images:
@@ -106,5 +105,4 @@ class Episode:
             yield Frame(np.array(tick.measured_positions, np.float32),
                         np.array(find_tick(time_ns + step_ns).command_positions, np.float32),
                         select_images(exchange.observation.tensors, camera_names),
-                        (time_ns - exchange.time_ns) / 1e9, tick.source == tick.SOURCE_FALLBACK,
-                        tick.is_taken_over)
+                        (time_ns - exchange.time_ns) / 1e9, tick.source == tick.SOURCE_FALLBACK)

@@ -116,7 +116,6 @@ class DatasetWriter:
                 rows["action"].append(frame.action)
                 rows["image_age_s"].append(np.array(frame.image_age_s, np.float32))
                 rows["is_fallback"].append(np.array(frame.is_fallback))
-                rows["intervention"].append(np.array(frame.is_taken_over))
         if any(encoder.returncode != 0 for encoder in encoders.values()):
             raise OSError("ffmpeg has failed")
         columns = {key: np.array(values) for key, values in rows.items()}
