@@ -74,4 +74,6 @@ Seed 1 has 9.42 Hz, 29.0 kB, 159 ppm and a recovery of 352 ms. The seeds 401 to 
 None of them violates a promise. Two of 18 other new seeds, 203 and 301, violated P5 shortly before the last commit: in the 5 s of the brain's failure, 6-7% of one or two
 brains' chunks were late. Those in the tuning set with the most working arms, such as seed 5, still have up to 675 ppm.
 
+After the release's other fixes, seed 1 is unchanged, and 19 of the 24 pass without a violation. Seed 414 now has 400 ppm and 26.9 kB, and seed 403 recovers in 1,055 ms.
+
 What stands in the way is the full cell above. Syncs inside requests would save at most 3% of it, and were not built.
