@@ -74,6 +74,7 @@ TEST_F(PoolTest, LabelledTaskReachesOnlyItsPool) {
   EXPECT_EQ(other_robot.take_task().task_id(), "");
   EXPECT_EQ(get_site_status().pools(1).queued_task_count(), 1);
   EXPECT_EQ(robot.pick_task(), "heavy");
+  EXPECT_EQ(get_site_status().pools(1).queued_task_count(), 0);
   submit_labelled_task("light", "pool=default,");
   EXPECT_EQ(robot.take_task().task_id(), "");
   EXPECT_EQ(other_robot.pick_task(), "light");

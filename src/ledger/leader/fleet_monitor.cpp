@@ -242,7 +242,7 @@ proto::SiteStatus FleetMonitor::get_site_status(BrainTime now, std::size_t sampl
   for (const std::string& name : context_.config->list_pool_names()) {
     proto::PoolStatus& pool = *status.add_pools();
     pool.set_name(name);
-    pool.set_queued_task_count(count_labelled_tasks(context_.state.get_tasks(), name));
+    pool.set_queued_task_count(context_.state.get_tasks().get_pool_task_count(name));
     const ModeCounts counts = pool_counts_.contains(name) ? pool_counts_.at(name) : ModeCounts{};
     pool.mutable_robot_counts()->Add(counts.begin(), counts.end());
   }

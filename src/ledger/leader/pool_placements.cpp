@@ -75,7 +75,7 @@ void PoolPlacements::sample_demand(BrainTime now, const SiteState& state) {
   std::uint64_t common_count = tasks.get_task_count(proto::TASK_STATE_QUEUED);
   if (config_->has_named_pools()) {
     for (const auto& [pool, placement] : placements_) {
-      own_counts[pool] = count_labelled_tasks(tasks, pool);
+      own_counts[pool] = tasks.get_pool_task_count(pool);
     }
     for (const auto& [robot_id, queues] : tasks.get_pinned_queues()) {
       for (const auto& [labels, queue] : queues.by_labels) {
@@ -118,16 +118,6 @@ std::vector<BrainLoad> PoolPlacements::get_brain_loads(BrainTime now) const {
     }
   }
   return loads;
-}
-
-std::uint64_t count_labelled_tasks(const TaskTable& tasks, const std::string& pool) {
-  const std::string name = format_pool_name(pool);
-  std::uint64_t task_count = 0;
-  for (const auto& [labels, queue] : tasks.get_shared_queues()) {
-    const std::vector<std::string_view> names = list_labelled_pools(labels);
-    task_count += names.size() == 1 && names.front() == name ? queue.size() : 0;
-  }
-  return task_count;
 }
 
 }  // namespace fleetbrain

@@ -60,7 +60,4 @@ class PoolPlacements {
   std::unordered_map<RobotId, std::string> robot_pools_;  // Omits the default pool's robots.
 };
 
-// Returns the number of shared tasks in the queue that have the label of `pool`.
-std::uint64_t count_labelled_tasks(const TaskTable& tasks, const std::string& pool);
-
 }  // namespace fleetbrain

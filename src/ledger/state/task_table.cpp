@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <span>
 
+#include "config/pools.h"
 #include "support/common/labels.h"
 
 namespace fleetbrain {
@@ -282,6 +283,11 @@ void TaskTable::visit_queued_requirements(
   }
 }
 
+std::size_t TaskTable::get_pool_task_count(const std::string& pool) const {
+  const auto entry = pool_task_counts_.find(format_pool_name(pool));
+  return entry == pool_task_counts_.end() ? 0 : entry->second;
+}
+
 std::size_t TaskTable::count_queued_tasks(std::int32_t min_priority) const {
   std::size_t task_count = 0;
   for (auto entry = priority_counts_.lower_bound(min_priority); entry != priority_counts_.end();
@@ -416,6 +422,7 @@ void TaskTable::enqueue_task(const proto::Task& task, const OpenTask* open_task)
   // Most tasks go to the end.
   queue.emplace_hint(queue.end(), get_queue_key(task), open_task);
   ++queues.task_count;
+  add_pool_task_count(task, 1);
 }
 
 void TaskTable::dequeue_task(const proto::Task& task, const OpenTask* open_task) {
@@ -437,6 +444,18 @@ void TaskTable::dequeue_task(const proto::Task& task, const OpenTask* open_task)
   }
   if (--queues.task_count == 0 && task.has_pinned_robot_id()) {
     pinned_queues_.erase(robot_id);
+  }
+  add_pool_task_count(task, -1);
+}
+
+void TaskTable::add_pool_task_count(const proto::Task& task, int increment) {
+  const std::vector<std::string_view> names = list_labelled_pools(task.labels());
+  if (names.size() == 1 && !task.has_pinned_robot_id()) {
+    const auto entry = pool_task_counts_.try_emplace(std::string(names.front())).first;
+    entry->second += increment;
+    if (entry->second == 0) {
+      pool_task_counts_.erase(entry);
+    }
   }
 }
 

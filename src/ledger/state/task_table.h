@@ -92,6 +92,8 @@ class TaskTable {
   }
   // By the label set that their tasks require. None is empty.
   [[nodiscard]] const auto& get_shared_queues() const { return shared_queues_.by_labels; }
+  // Of the tasks in the shared queues whose only pool label is that of `pool`.
+  [[nodiscard]] std::size_t get_pool_task_count(const std::string& pool) const;
   // By pinned_robot_id. None is empty.
   [[nodiscard]] const auto& get_pinned_queues() const { return pinned_queues_; }
   [[nodiscard]] std::size_t get_pinned_queue_size(RobotId robot_id) const;
@@ -164,6 +166,7 @@ class TaskTable {
   std::uint64_t remove_open_task(proto::TaskState state, std::string_view task_id);
   void enqueue_task(const proto::Task& task, const OpenTask* open_task);
   void dequeue_task(const proto::Task& task, const OpenTask* open_task);
+  void add_pool_task_count(const proto::Task& task, int increment);
   void write_closed_task(proto::Task task);
   void collect_open_tasks(proto::TaskState state, std::string_view after_id, std::size_t limit,
                           std::vector<proto::Task>& tasks) const;
@@ -174,6 +177,7 @@ class TaskTable {
   Queues shared_queues_;
   std::unordered_map<RobotId, Queues> pinned_queues_;
   std::size_t queue_count_ = 0;
+  std::map<std::string, std::size_t> pool_task_counts_;         // By format_pool_name. None is 0.
   absl::btree_map<std::int32_t, std::size_t> priority_counts_;  // Of the queued tasks.
   std::map<TaskRequirement, std::size_t> retry_counts_;         // None is 0.
   RetryQueue retry_queue_;
