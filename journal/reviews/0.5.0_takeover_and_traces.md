@@ -27,4 +27,5 @@ and fuzzer stage; and each removed or changed line of the tests of the API, the 
 The test of Prometheus's alert has moved, and keeps its assertions.
 
 Since then, a command for an old observation gets a refusal, the message names the camera frame, and the excuse for a missed report no longer covers a takeover.
-The other findings are open.
+The excuse for a restart covers a takeover only if the robot was powered on during it, and the check of traces skips only the attempts in which
+an operator got an observation. With both, fuzzer seeds 1-6000 had 10 failures, 5 of P4 and 5 of P8. The frozen camera and the restore are open.

@@ -104,3 +104,12 @@ nominal demand, and most others a round trip of 300 ms.
 | At a horizon of 2 s, a brain deferred the trial that shows its stall until the coverage ended | Brain and robot also respect P4's limit, unless the policy is slow | `stall_at_long_horizon`: 7 to 0 of 8 |
 
 [The rate and the remaining causes](../../open/open_fuzzer_failures.md) are listed with the open failures.
+
+## Seeds 301 and 302 at d153a8b1
+
+| Virtual time | 301 | 302 | Target |
+|---|---|---|---|
+| `busy_fleet`: avoidable fallback, ppm | 7.3; working arms 10.5 | 4.5 | 25; 10 |
+| Its failover p99, ms | 546, not traced | 367 | 400 |
+| Its cold start, ms | Met | 1,029 | 800 |
+| `two_racks`: working arms' ppm; failover p99, ms | 5.4; 527 | 12.3; 511 | 25; 650 |

@@ -27,6 +27,17 @@ bool includes_robot_id(const RunContext& context, const AppliedFault& applied, s
   });
 }
 
+// Whether a robot of `applied` was powered on within that fault's interval.
+bool has_power_on(const RunContext& context, const AppliedFault& applied) {
+  return std::ranges::any_of(applied.robots, [&](std::uint32_t robot) {
+    const auto activity = context.activity.robots.find(robot);
+    return activity != context.activity.robots.end() &&
+           std::ranges::any_of(activity->second.powered_times, [&](const Interval& powered) {
+             return applied.interval.contains_time(powered.start);
+           });
+  });
+}
+
 // Whether the robot of `grasp` can have failed to report it to a restored ledger before `time`.
 bool may_miss_report(const RunContext& context, const PickEvent& grasp, Duration time) {
   using enum FaultKind;
@@ -405,7 +416,8 @@ bool has_restarted(const RunContext& context, std::uint32_t site, std::uint32_t 
   return std::ranges::any_of(context.faults, [&](const AppliedFault& applied) {
     const FaultKind kind = applied.fault->kind;
     return (kind == FaultKind::kRobotRestart || kind == FaultKind::kRobotClone ||
-            kind == FaultKind::kRobotRevoke || kind == FaultKind::kRobotTakeover) &&
+            kind == FaultKind::kRobotRevoke ||
+            (kind == FaultKind::kRobotTakeover && has_power_on(context, applied))) &&
            applied.interval.start <= interval.end && interval.start <= applied.interval.end &&
            includes_robot_id(context, applied, site, robot_id);
   });

@@ -25,6 +25,12 @@ bool has_fault(const RobotHistory& robot, FaultKind kind) {
   });
 }
 
+bool has_operator_observation(const RobotHistory& robot, const Interval& period) {
+  return std::ranges::any_of(robot.events.takeovers, [&](const TakeoverEvent& event) {
+    return event.step == TakeoverStep::kObservation && period.contains_time(event.time);
+  });
+}
+
 void check_chunk_timings(const RobotHistory& robot, Totals& totals) {
   for (const Exchange& exchange : robot.exchanges) {
     if (const ChunkTimingEvent* timing = exchange.timing) {
@@ -120,7 +126,10 @@ std::string find_trace_defect(const RobotHistory& robot, const TraceReadEvent& t
     if (period.task_id != trace.task_id) {
       continue;
     }
-    const std::string defect = compare_trace(robot, trace, period.interval);
+    // An operator's chunks have no timings.
+    const std::string defect = has_operator_observation(robot, period.interval)
+                                   ? ""
+                                   : compare_trace(robot, trace, period.interval);
     if (defect.empty()) {
       return {};
     }
@@ -138,10 +147,8 @@ void check_traces(const RobotHistory& robot, Totals& totals) {
     return;
   }
   check_chunk_timings(robot, totals);
-  // A clone's attempts have the robot's id, the ticks of a paused arm show no edges, and an
-  // operator's chunks have no timings.
-  if (has_fault(robot, FaultKind::kRobotClone) || has_fault(robot, FaultKind::kRobotPause) ||
-      has_fault(robot, FaultKind::kRobotTakeover)) {
+  // A clone's attempts have the robot's id, and the ticks of a paused arm show no edges.
+  if (has_fault(robot, FaultKind::kRobotClone) || has_fault(robot, FaultKind::kRobotPause)) {
     return;
   }
   for (const TraceReadEvent& trace : robot.events.trace_reads) {
