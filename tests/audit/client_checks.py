@@ -16,6 +16,8 @@ from recording_client import Call
 
 EXPECTED_STATUSES = {"submit": (200, 201, 409, 429), "cancel": (200, 404, 409),
                      "read": (200, 404), "feed": (200,), "counts": (200,)}
+# docs/api.md: a write without an Idempotency-Key gets 429 if it has waited unread for this time.
+MAX_UNREAD_TIME_NS = 1_000_000_000
 # The order within one attempt. `queued` carries the number of the attempt that it follows.
 OPEN_STATES = ("assigned", "started", "in_doubt", "queued")
 MISSING_VERSION = -1
@@ -105,12 +107,19 @@ def check_feed(successes: list[Call], history_feed: dict[int, Event]) -> Iterato
         yield Finding("api.stale_feed", str(stale))
 
 
+def is_late_cancellation(call: Call) -> bool:
+    return (call.kind == "cancel" and call.status == 429
+            and call.end_ns - call.start_ns > MAX_UNREAD_TIME_NS
+            and call.response["detail"] == "this server read the request too late")
+
+
 def check_calls(calls: list[Call], history_feed: dict[int, Event],
                 grasped_task_ids: set[str]) -> Iterator[Finding]:
     task_calls: dict[str, list[Call]] = defaultdict(list)
     feed_calls: dict[str, list[Call]] = defaultdict(list)
     for call in calls:
-        if call.status not in (0, 503, *EXPECTED_STATUSES[call.kind]):
+        if call.status not in (0, 503, *EXPECTED_STATUSES[call.kind]) and (
+                not is_late_cancellation(call)):
             yield Finding("api.unexpected_status", str(call))
         elif isinstance(call.subject, str):
             task_calls[call.subject].append(call)

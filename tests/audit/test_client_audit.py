@@ -60,6 +60,17 @@ def test_concurrent_reads_may_return_in_any_order() -> None:
     assert find_failed_checks([make_read("started"), make_read("assigned")], latency_ns=20) == set()
 
 
+@pytest.mark.parametrize("latency_ns, detail, expected_checks", [
+    (1_800_000_000, "this server read the request too late", set()),
+    (900_000_000, "this server read the request too late", {"api.unexpected_status"}),
+    (1_800_000_000, "the queue is full", {"api.unexpected_status"}),
+])
+def test_only_late_cancellation_may_get_429(latency_ns: int, detail: str,
+                                            expected_checks: set[str]) -> None:
+    steps: list[Step] = [("cancel", "a", None, 429, {"detail": detail})]
+    assert find_failed_checks(steps, latency_ns) == expected_checks
+
+
 def test_record_must_end_with_final_read() -> None:
     assert not list(check_final_read([Call("feed", 0, None, 0, 1, 200, {"picks": []})]))
     assert list(check_final_read([Call("feed", 0, None, 0, 1, 503, {})]))
