@@ -186,3 +186,9 @@ four times as much CPU time to other guests. The two commits did not alternate, 
 | Fallback after the access point's return, and after the kill and the pause | 54%, 33% and 39% of the avoidable ticks that ran. Probably the same cause: an arm that sees a queue probes slowly and adds 90 ms of margin. Its histories do not record that state |
 | Fallback without a fault | 11%, 49% and 39%. In seeds 2 and 3, 86% and 63% of it start within two half-seconds, and 43% and 58% belong to the quarter of the machines with the most late ticks. Which process stalled then was not found |
 | Plan age | The wait from a chunk's arrival to its start is 107-164 ms at p99, against 63-154 before. The margins follow the measured delay |
+
+## The fourth question
+
+The noise floor, and the robot's rule to leave a lossy path, have not run on machines. Do frames now reach 19 kB at p10, and working arms 25 ppm? The earlier
+commits ran on different machines, so this time 0.4.0 runs on the same ones. Virtual time cannot answer it, because the noise of a tunnel and a shared host is what is in question.
+The sizes stay 50 and 40 machines, with one more that merges the histories.

@@ -72,3 +72,8 @@ So the run shows what stalled machines cost, and does not show whether the targe
 
 The load generator added to it too. It sized its processes by the frames' bytes as JPEG, and so ran 80 processes of about 50 arms, not the 13 that the question assumes. It now counts
 the bytes of video, which gives about a third as many. That gain has not been measured. A further run needs a machine for each edge brain, and twice the machines for the arms.
+
+## The second question
+
+Does it hold with a machine for each of the 59 first brains, and 31 for the arms? If not, which of the misses remain on the machines that do not stall? The 90 machines
+of [`busy_fleet`](busy_fleet.md#the-fourth-question) are reused for it.
