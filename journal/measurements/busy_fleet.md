@@ -192,3 +192,46 @@ four times as much CPU time to other guests. The two commits did not alternate, 
 The noise floor, and the robot's rule to leave a lossy path, have not run on machines. Do frames now reach 19 kB at p10, and working arms 25 ppm? The earlier
 commits ran on different machines, so this time 0.4.0 runs on the same ones. Virtual time cannot answer it, because the noise of a tunnel and a shared host is what is in question.
 The sizes stay 50 and 40 machines, with one more that merges the histories.
+
+## Commit b8ca1118, beside 0.4.0
+
+**No promise was violated, and all 99,867 picks were saved once. Frames met their target on all three seeds, and working arms on two.** The order on the same machines was seed 1, seed 2, 0.4.0, seed 3.
+
+| Figure | 0.4.0, seed 1 | This commit, seeds 1-3 | Target |
+|---|---|---|---|
+| Avoidable fallback, ppm | 169 | 42; 41; 46 | 25 in virtual time |
+| Of working arms | 82 | 17; 11; **30** | 25 |
+| Their rate, Hz | 9.61 | 10.02; 10.01; 10.01 | 9.75 |
+| Their frame at p10, kB of 20 | 8.5 | 20; 20; 20 | 19 |
+| Their plan age at p99, ms | 291 | 263; 262; 269 | 230 in virtual time |
+| Failover at p99, ms | | 579; 904; 701 | 400 in virtual time |
+| Longest recovery, ms | 1,102 | 646; 598; 809 | 500 in virtual time |
+| Cold start, ms | 1,679 | 1,211; 1,038; 845 | 800 in virtual time |
+| Late ticks | 1.34% | 0.85%; 1.42%; 1.17% | |
+| The brains' CPU time for a chunk, us | 427 | 456; 446; 430 | |
+
+| Phase, ms | p50 | p90 | p99 | Last | Limit, p50 |
+|---|---|---|---|---|---|
+| Working arms: observation to arrival | 82; 79; 78 | 107; 103; 102 | 138; 133; 133 | 677; 684; 681 | 56 |
+| Of that: uplink | 12; 12; 12 | 17; 17; 17 | 27; 25; 26 | 146; 244; 325 | 9 |
+| Queue | 11; 10; 10 | 23; 22; 22 | 37; 35; 35 | 141; 130; 140 | 0 |
+| Model | 48; 46; 46 | 64; 62; 61 | 84; 81; 80 | 141; 137; 146 | 38 |
+| Downlink | 8; 8; 8 | 13; 14; 14 | 22; 24; 23 | 618; 611; 598 | 9 |
+| Working arms: arrival to start | 23; 23; 23 | 37; 39; 37 | 80; 87; 86 | 379; 608; 577 | 3 |
+| Power-on to the first chunk | 471; 381; 337 | 760; 623; 510 | 887; 780; 616 | 1,171; 954; 802 | 65 |
+| Link back to the first chunk | 173; 168; 172 | 278; 279; 257 | 422; 452; 377 | 646; 527; 462 | 106 |
+| Owner killed to the next owner's first chunk | 283; 301; 294 | 355; 370; 449 | | 579; 493; 603 | 162 |
+| The same for a paused owner | 272; 272; 271 | 327; 397; 438 | | 337; 904; 701 | 162 |
+
+| Seed 3 | Brain machines: p50 | p90 | Highest | Arm machines: p50 | p90 | Highest |
+|---|---|---|---|---|---|---|
+| Workers in the model, % of the time | 80 | 82 | 82 | | | |
+| Mean batch size | 2.3 | 2.5 | 2.6 | | | |
+| Cores: the product or the arms, with system calls | 0.24 | 0.49 | 0.81 | 0.55 | 0.67 | 0.79 |
+| Cores: the tunnel, the kernel and the sampler | 0.64 | 0.88 | 1.31 | 0.62 | 0.97 | 1.40 |
+| Cores: stolen by the host | 0.09 | 0.40 | 1.62 | 0.17 | 0.73 | 1.70 |
+| Cores: idle | 2.01 | 2.21 | 2.33 | 1.47 | 1.87 | 2.07 |
+| Longest stall, ms | 9 | 19 | 47 | 8 | 30 | 68 |
+
+The machines mostly wait. Without an outage, roaming gap or scene change in the 1.3 s before, working arms fell back only in seed 3: 85 periods with 400 ticks in one second at one site, and 39 ticks elsewhere.
+The slowest chunks' downlink of 0.6 s is as long as a roaming gap.

@@ -77,3 +77,13 @@ the bytes of video, which gives about a third as many. That gain has not been me
 
 Does it hold with a machine for each of the 59 first brains, and 31 for the arms? If not, which of the misses remain on the machines that do not stall? The 90 machines
 of [`busy_fleet`](busy_fleet.md#the-fourth-question) are reused for it.
+
+## Commit b8ca1118 on 90 machines
+
+Seed 11, once. **No promise was violated, all 90,205 picks were saved once, and six of eight limits were met.** Working arms had 55 ppm (25) and 8.38 Hz (8.8); the worst site 96 ppm (100)
+and 91% of its picks (80%); failovers took 623 ms at p99 (650); and 407 workers ran (450). The median machine lost 0.1 cores to its host, and 1.1% of the ticks were late.
+
+| Miss | Trace |
+|---|---|
+| Rate | The site `south` sent no chunk to the cloud for 112 s, and ran at 6.2 Hz. It used the cloud as soon as its leader was killed. Virtual time had never shown that |
+| Fallback | Without a roaming gap or scene change in the 1.3 s before, all of it began within 2 s of the two `wan_degrade` faults: 643 ticks after the loss of 30%, and 622 after the limit on packet size |
