@@ -1710,10 +1710,13 @@ components:
       type: object
       required: [degradation, bytes_per_s, queueing_delay_ms, active_rate_fraction,
                  active_size_fraction, active_rate_hz, nominal_rate_hz, active_observation_bytes,
-                 nominal_observation_bytes]
+                 nominal_observation_bytes, backup_robots, unprotected_robots, metered_bytes_per_s]
       properties:
         degradation: {enum: [none, idle, active_size, active_rate, shedding]}
         bytes_per_s: {$ref: "#/components/schemas/Count"}
+        backup_robots: {type: integer, description: "Robots on a backup interface. They count in neither bytes_per_s nor the means"}
+        unprotected_robots: {type: integer, description: Robots that list other interfaces of which none is ready}
+        metered_bytes_per_s: {$ref: "#/components/schemas/Count"}
         queueing_delay_ms: {type: number}
         active_rate_fraction: {type: number}
         active_size_fraction: {type: number}
@@ -1742,7 +1745,7 @@ components:
       type: object
       required: [id, mode, reason, access_point, boot_count, key_generation, owner, standby, labels,
                  task_id, failed_grasps, suspended, sync_age_ms, turnaround_ms, simulated,
-                 offline_since, doubt_task_id, timings, paused, help_reason, takeover,
+                 offline_since, doubt_task_id, interface, timings, paused, help_reason, takeover,
                  sdk_version, trial_task_in_ms, quarantined, quarantine_cause,
                  quarantine_ends_in_ms, secret_number, pool, enrolled_pool, model_version]
       properties:
@@ -1750,6 +1753,15 @@ components:
         mode: {enum: [unknown, cloud, starting, no_reply, refused, offline, disabled, taken_over]}
         reason: {type: [string, "null"], description: Why the robot is not under cloud control}
         access_point: {type: string}
+        interface:
+          description: The one in use. Null if the robot is offline or lists none. See second_radio.md.
+          type: [object, "null"]
+          required: [name, backup, metered, unprotected]
+          properties:
+            name: {type: string}
+            backup: {type: boolean, description: It is not the robot's first interface}
+            metered: {type: boolean}
+            unprotected: {type: boolean, description: The robot lists others of which none is ready}
         labels: {$ref: "#/components/schemas/Labels"}
         simulated: {type: boolean, description: Its last boot was that of a simulated arm}
         sdk_version: {type: [string, "null"]}

@@ -154,6 +154,28 @@ function describeCount(count, noun, problem) {
 }
 
 /** @param {SiteStatus} status */
+function findInterfaceProblems({ access_points: accessPoints }) {
+  /** @type {(key: "backup_robots" | "unprotected_robots") => number} */
+  const sumLinks = (key) => accessPoints.reduce((sum, { link }) => sum + (link?.[key] ?? 0), 0);
+  const backupCount = sumLinks("backup_robots");
+  // Roaming keeps a few arms of a large cell on their backup at any time.
+  const failedAccessPoints = accessPoints.filter(({ robots, link }) =>
+    10 * (link?.backup_robots ?? 0) > countRobots(robots));
+  const names = failedAccessPoints.map(({ name }) => name || "unknown");
+  return names.length > 0
+    ? describeCount(backupCount, "arm", {
+      tone: "warning", text: "on a backup interface.",
+      advice: `Check ${formatNames("access point", names)}.`,
+      selection: { access_point: failedAccessPoints[0].name, panel: "robots" },
+    })
+    : describeCount(Math.max(sumLinks("unprotected_robots") - backupCount, 0), "arm", {
+      tone: "warning", text: "without a working backup interface.",
+      advice: "Check their second radio, its route and its byte budget.",
+      selection: { panel: "robots" },
+    });
+}
+
+/** @param {SiteStatus} status */
 function findRobotProblems(status) {
   const offlineNames = status.access_points.filter(({ name, robots }) => name !== "" &&
     robots.offline > 1 && robots.offline + robots.disabled === countRobots(robots))
@@ -167,6 +189,7 @@ function findRobotProblems(status) {
         : "Check the power and the Wi-Fi. Disable an arm that is retired.",
       selection: { mode: "offline", panel: "robots" },
     }),
+    ...findInterfaceProblems(status),
     ...describeCount(countRobots(status.robots, ["starting", "no_reply", "refused"]), "arm", {
       tone: "warning", text: "online without cloud control.",
       advice: "Open an arm to see why.", selection: { mode: "local", panel: "robots" },

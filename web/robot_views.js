@@ -79,6 +79,19 @@ function formatLatency({ mode, turnaround_ms: latency }) {
   return mode === "cloud" && latency !== null ? `${Math.round(latency)} ms` : "";
 }
 
+/**
+ * Returns null for an arm that reports no network interface.
+ * @param {Robot} robot
+ */
+function createInterfaceLabel({ interface: path }) {
+  if (!path) {
+    return null;
+  }
+  const text = [path.name, path.backup && "backup", path.metered && "metered",
+    path.unprotected && "no other path"].filter(Boolean).join(", ");
+  return createLabel(path.backup || path.unprotected ? "warning" : "good", text);
+}
+
 /** @param {Lease | null} lease */
 function formatLease(lease) {
   return lease === null ? "none" : `brain ${lease.brain}, epoch ${lease.epoch}`;
@@ -113,7 +126,10 @@ export function renderRobots({ robots, next }, readTime) {
     createElement("span", { title: robot.reason }, createStateLabel(robot),
       ...createRestrictionNotes(robot, readTime)),
     createRobotTasks(robot),
-    robot.access_point || "unknown",
+    robot.interface
+      ? createElement("span", {}, robot.access_point || "unknown", " ",
+        createInterfaceLabel(robot) ?? "")
+      : robot.access_point || "unknown",
     robot.owner === null ? "none" : String(robot.owner.brain),
     formatLatency(robot),
   ]);
@@ -148,6 +164,7 @@ export function renderRobot(robot, readTime) {
       ["Offline since", robot.mode === "offline" ? offlineTime : null],
       ["Task", createRobotTasks(robot)],
       ["Access point", robot.access_point || "unknown"],
+      ["Interface", createInterfaceLabel(robot)],
       ["Pool", robot.pool === "default" ? null : robot.pool ?? null],
       ["Model", robot.model_version ?? null],
       ["Labels", robot.labels.join(" ")],

@@ -213,6 +213,9 @@ export function renderBrains(status) {
 
 /** @param {AccessPointLink} link */
 function createLinkLabel(link) {
+  if (link.backup_robots && computeLinkCost(link) === 0) {
+    return createLabel("warning", `${formatNumber(link.backup_robots)} on backup`);
+  }
   if (computeLinkCost(link) === 0) {
     return createLabel("good", link.degradation === "none" ? "ok" : "idle limited");
   }

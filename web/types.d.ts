@@ -83,6 +83,9 @@ interface AccessPointLink {
   nominal_rate_hz: number;
   active_observation_bytes: number | null;
   nominal_observation_bytes: number | null;
+  backup_robots?: number;
+  unprotected_robots?: number;
+  metered_bytes_per_s?: number;
 }
 
 interface SiteStatus {
@@ -216,6 +219,7 @@ interface Robot {
   mode: Mode;
   reason: string | null;
   access_point: string;
+  interface?: { name: string; backup: boolean; metered: boolean; unprotected: boolean } | null;
   boot_count: number;
   owner: Lease | null;
   standby: Lease | null;

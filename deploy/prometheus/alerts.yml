@@ -186,6 +186,16 @@ groups:
           summary: "An access point of {{ $labels.site }} lacks airtime."
           runbook: runbook.md#fleetbrainaccesspointsaturated
 
+      - alert: FleetbrainAccessPointBypassed
+        expr: >-
+          max by (site, access_point) (fleetbrain_access_point_backup_robots > 0
+            and fleetbrain_access_point_bytes_per_second == 0)
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "All arms of {{ $labels.access_point }} at {{ $labels.site }} are on a backup."
+          runbook: runbook.md#fleetbrainaccesspointbypassed
+
       - alert: FleetbrainReloadFailed
         expr: fleetbrain_config_reload_failed == 1
         for: 1m

@@ -141,6 +141,19 @@ tests:
         eval_time: 8m
         exp_samples: [{labels: '{site="south"}', value: 1}]
 
+  # A few arms roam at north. South has lost its access point.
+  - interval: 1m
+    input_series:
+      - {series: 'fleetbrain_access_point_backup_robots{site="north"}', values: 2x4}
+      - {series: 'fleetbrain_access_point_bytes_per_second{site="north"}', values: 9000x4}
+      - {series: 'fleetbrain_access_point_backup_robots{site="south"}', values: 40x4}
+      - {series: 'fleetbrain_access_point_bytes_per_second{site="south"}', values: 0x4}
+    promql_expr_test:
+      - expr: >-
+          count by (site) (ALERTS{alertname="FleetbrainAccessPointBypassed",alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{labels: '{site="south"}', value: 1}]
+
   # 4% of north's robots are local, and 10% of south's.
   - interval: 1m
     input_series:

@@ -8,6 +8,7 @@
 
 #include "fleetbrain/identifiers.h"
 #include "fleetbrain/motion.h"
+#include "fleetbrain/network_interface.h"
 #include "fleetbrain/outcome_details.h"
 #include "fleetbrain/pick_state.h"
 #include "fleetbrain/policy_outputs.h"
@@ -42,6 +43,8 @@ struct RobotOptions {
   // States that all grippers that close under one permit take the same item, as in a handover.
   // No sensor shows that, so by default a permit lets only one gripper hold an item.
   bool grippers_share_item = false;
+  // In order of preference, at most kMaxInterfaceCount. If empty, the routing table decides.
+  std::vector<NetworkInterface> interfaces{};
 };
 
 Result<> validate_robot_options(const RobotOptions& options);
@@ -176,6 +179,7 @@ struct RobotCounters {
   std::uint64_t loop_stall_count = 0;
   std::uint64_t dropped_chunk_count =
       0;  // They did not continue the plan, or were for an old scene.
+  std::uint64_t interface_change_count = 0;
 };
 
 struct RobotStatus {
@@ -203,6 +207,7 @@ struct RobotStatus {
   bool has_journal_failed = false;
   RobotCounters counters;
   RecordingStatus recording{};
+  std::vector<InterfaceStatus> interfaces{};  // One for each of RobotOptions::interfaces.
 };
 
 }  // namespace fleetbrain

@@ -148,6 +148,39 @@ void bind_values(py::module_& module) {
       .def_readonly("outputs", &PythonTickOutput::outputs);
 }
 
+NetworkInterface create_interface(std::string name, bool is_metered,
+                                  std::optional<std::int64_t> budget_bytes_per_day) {
+  if (budget_bytes_per_day.value_or(0) < 0) {
+    throw py::value_error("budget_bytes_per_day=" + std::to_string(*budget_bytes_per_day) +
+                          ", expected at least " + std::to_string(kMinBudgetBytesPerDay));
+  }
+  return {std::move(name), is_metered, budget_bytes_per_day};
+}
+
+void bind_interfaces(py::module_& module) {
+  py::class_<NetworkInterface>(module, "NetworkInterface")
+      .def(py::init(&create_interface), "name"_a, py::kw_only(), "is_metered"_a = false,
+           "budget_bytes_per_day"_a = py::none())
+      .def_readonly("name", &NetworkInterface::name)
+      .def_readonly("is_metered", &NetworkInterface::is_metered)
+      .def_readonly("budget_bytes_per_day", &NetworkInterface::budget_bytes_per_day);
+  py::implicitly_convertible<py::str, NetworkInterface>();
+  py::enum_<InterfaceState>(module, "InterfaceState")
+      .value("ACTIVE", InterfaceState::kActive)
+      .value("READY", InterfaceState::kReady)
+      .value("SILENT", InterfaceState::kSilent)
+      .value("EXHAUSTED", InterfaceState::kExhausted);
+  py::class_<InterfaceStatus>(module, "InterfaceStatus")
+      .def_readonly("name", &InterfaceStatus::name)
+      .def_readonly("state", &InterfaceStatus::state)
+      .def_property_readonly(
+          "round_trip_s",
+          [](const InterfaceStatus& status) { return to_seconds(status.round_trip); })
+      .def_readonly("byte_count", &InterfaceStatus::byte_count)
+      .def_readonly("remaining_budget_bytes", &InterfaceStatus::remaining_budget_bytes)
+      .def_readonly("error", &InterfaceStatus::error);
+}
+
 void bind_status(py::module_& module) {
   py::class_<RobotCounters>(module, "Counters")
       .def_readonly("request_count", &RobotCounters::request_count)
@@ -158,6 +191,7 @@ void bind_status(py::module_& module) {
       .def_readonly("invalid_chunk_count", &RobotCounters::invalid_chunk_count)
       .def_readonly("go_local_count", &RobotCounters::go_local_count)
       .def_readonly("owner_change_count", &RobotCounters::owner_change_count)
+      .def_readonly("interface_change_count", &RobotCounters::interface_change_count)
       .def_readonly("rejected_packet_count", &RobotCounters::rejected_packet_count)
       .def_readonly("saved_outcome_count", &RobotCounters::saved_outcome_count)
       .def_readonly("invalid_measurement_count", &RobotCounters::invalid_measurement_count)
@@ -189,6 +223,7 @@ void bind_status(py::module_& module) {
       .def_readonly("unsaved_outcome_count", &RobotStatus::unsaved_outcome_count)
       .def_readonly("has_journal_failed", &RobotStatus::has_journal_failed)
       .def_readonly("recording", &RobotStatus::recording)
+      .def_readonly("interfaces", &RobotStatus::interfaces)
       .def_readonly("counters", &RobotStatus::counters);
 }
 
@@ -199,12 +234,13 @@ std::unique_ptr<PythonRuntime> create_runtime(
     std::size_t observation_bytes, std::optional<std::size_t> min_observation_bytes,
     std::optional<JpegOptions> jpeg, std::optional<PythonVideoOptions> video,
     std::optional<RecordingOptions> recording, std::vector<std::string> labels,
-    bool grippers_share_item) {
+    bool grippers_share_item, std::vector<NetworkInterface> interfaces) {
   return std::make_unique<PythonRuntime>(
       RobotOptions{std::move(joints), convert_seconds(tick_period_s, "tick_period_s"), rate_hz,
                    convert_seconds(horizon_s, "horizon_s"), std::move(access_point),
                    min_approach_opening, /*is_simulated=*/false, observation_bytes,
-                   min_observation_bytes, std::move(labels), grippers_share_item},
+                   min_observation_bytes, std::move(labels), grippers_share_item,
+                   std::move(interfaces)},
       RuntimeOptions{.credentials_path = std::move(credentials_path),
                      .journal_path = std::move(journal_path),
                      .dscp = dscp,
@@ -332,7 +368,8 @@ void bind_runtime(py::module_& module) {
            "min_approach_opening"_a = defaults.min_approach_opening, "dscp"_a = 0,
            "observation_bytes"_a = 0, "min_observation_bytes"_a = py::none(), "jpeg"_a = py::none(),
            "video"_a = py::none(), "recording"_a = py::none(),
-           "labels"_a = std::vector<std::string>(), "grippers_share_item"_a = false)
+           "labels"_a = std::vector<std::string>(), "grippers_share_item"_a = false,
+           "interfaces"_a = py::tuple())
       .def("compute_command", &PythonRuntime::compute_command, "positions"_a, "velocities"_a,
            "tick_time_s"_a = py::none())
       .def("set_observation", &PythonRuntime::set_observation, "tensors"_a,
@@ -374,6 +411,7 @@ PYBIND11_MODULE(robot, module) {
   module.doc() = "Connects a Python control loop to a fleetbrain cluster.";
   fleetbrain::bind_enumerations(module);
   fleetbrain::bind_values(module);
+  fleetbrain::bind_interfaces(module);
   fleetbrain::bind_status(module);
   fleetbrain::bind_recording(module);
   fleetbrain::bind_runtime(module);

@@ -147,6 +147,33 @@ class TickOutput:
     outputs: Final[dict[str, float]]
 
 
+class NetworkInterface:
+    """One way to the brains; see docs/second_radio.md. A name alone stands for an unmetered one."""
+
+    def __init__(self, name: str, *, is_metered: bool = False,
+                 budget_bytes_per_day: int | None = None) -> None: ...
+
+    name: Final[str]
+    is_metered: Final[bool]
+    budget_bytes_per_day: Final[int | None]
+
+
+class InterfaceState(_Enumeration):
+    ACTIVE: ClassVar["InterfaceState"]
+    READY: ClassVar["InterfaceState"]
+    SILENT: ClassVar["InterfaceState"]
+    EXHAUSTED: ClassVar["InterfaceState"]
+
+
+class InterfaceStatus:
+    name: Final[str]
+    state: Final[InterfaceState]
+    round_trip_s: Final[float]
+    byte_count: Final[int]
+    remaining_budget_bytes: Final[int | None]
+    error: Final[str]
+
+
 class Counters:
     request_count: Final[int]
     accepted_chunk_count: Final[int]
@@ -156,6 +183,7 @@ class Counters:
     invalid_chunk_count: Final[int]
     go_local_count: Final[int]
     owner_change_count: Final[int]
+    interface_change_count: Final[int]
     rejected_packet_count: Final[int]
     saved_outcome_count: Final[int]
     invalid_measurement_count: Final[int]
@@ -194,6 +222,7 @@ class Status:
     activity: Final[Activity]
     has_journal_failed: Final[bool]
     counters: Final[Counters]
+    interfaces: Final[list[InterfaceStatus]]
     recording: Final[RecordingStatus]
 
 
@@ -229,7 +258,8 @@ class RobotRuntime:
                  dscp: int = 0, observation_bytes: int = 0,
                  min_observation_bytes: int | None = None, jpeg: JpegOptions | None = None,
                  video: VideoOptions | None = None, recording: RecordingOptions | None = None,
-                 labels: Sequence[str] = (), grippers_share_item: bool = False) -> None:
+                 labels: Sequence[str] = (), grippers_share_item: bool = False,
+                 interfaces: Sequence[NetworkInterface | str] = ()) -> None:
         """Raises ValueError for an invalid option or file.
 
         `fallback` maps measured positions and velocities to target ones, on each tick without a

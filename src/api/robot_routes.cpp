@@ -106,6 +106,19 @@ void write_lease(JsonWriter& writer, std::string_view key, const proto::Lease& l
       .end_object();
 }
 
+void write_interface(JsonWriter& writer, const proto::RobotStatus& robot) {
+  if (!robot.has_interface()) {
+    writer.add_null("interface");
+    return;
+  }
+  writer.begin_object("interface")
+      .add_string("name", robot.interface().name())
+      .add_boolean("backup", robot.interface().is_backup())
+      .add_boolean("metered", robot.interface().is_metered())
+      .add_boolean("unprotected", robot.interface().lacks_alternative())
+      .end_object();
+}
+
 void write_robot_fields(JsonWriter& writer, const proto::RobotStatus& robot) {
   writer.add_number("id", robot.robot_id())
       .add_string("mode", get_enum_name(kRobotModeNames, robot.mode()))
@@ -120,6 +133,7 @@ void write_robot_fields(JsonWriter& writer, const proto::RobotStatus& robot) {
       .add_number("key_generation", robot.key_generation())
       .add_number("secret_number", robot.secret_number());
   write_labels(writer, robot.labels());
+  write_interface(writer, robot);
   write_lease(writer, "owner", robot.owner());
   write_lease(writer, "standby", robot.standby());
   writer.add_string_or_null("task_id", robot.task_id())

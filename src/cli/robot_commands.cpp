@@ -196,7 +196,14 @@ Result<> run_enroll(const GlobalOptions& options, const RobotArguments& argument
 }
 
 // Replaces each lease object by text for a table.
-Json flatten_leases(Json row) {
+Json flatten_objects(Json row) {
+  if (const Json interface = row.value("interface", Json()); interface.is_object()) {
+    std::string text = interface.value("name", "");
+    for (const char* key : {"backup", "metered", "unprotected"}) {
+      text += interface.value(key, false) ? fmt::format(", {}", key) : "";
+    }
+    row["interface"] = text;
+  }
   for (const char* key : {"owner", "standby"}) {
     if (row.contains(key) && row[key].is_object()) {
       row[key] = fmt::format("brain {} epoch {}", format_cell(row[key].at("brain")),
@@ -213,11 +220,11 @@ Result<> run_list(const GlobalOptions& options, const RobotArguments& arguments)
   RETURN_IF_ERROR(robots);
   Json rows = Json::array();
   for (const Json& robot : *robots) {
-    rows.push_back(options.is_json ? robot : flatten_leases(robot));
+    rows.push_back(options.is_json ? robot : flatten_objects(robot));
   }
   print_rows(options, rows,
-             {"id", "mode", "access_point", "owner", "standby", "turnaround_ms", "task_id",
-              "suspended", "quarantined", "reason"});
+             {"id", "mode", "access_point", "interface", "owner", "standby", "turnaround_ms",
+              "task_id", "suspended", "quarantined", "reason"});
   return {};
 }
 
@@ -229,11 +236,11 @@ Result<> run_show(const GlobalOptions& options, const RobotArguments& arguments)
     return {};
   }
   Json timeline = Json::array();
-  std::ranges::transform(robot->at("timeline"), std::back_inserter(timeline), flatten_leases);
+  std::ranges::transform(robot->at("timeline"), std::back_inserter(timeline), flatten_objects);
   robot->erase("timeline");
   const Json timings = robot->value("timings", Json());
   robot->erase("timings");
-  print_fields(flatten_leases(*robot));
+  print_fields(flatten_objects(*robot));
   fmt::print("\n");
   if (!timings.is_null()) {
     print_timings(timings);

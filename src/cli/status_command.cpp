@@ -138,6 +138,11 @@ Json query_site(GlobalOptions options, const ConfigFile& config, Json row, const
         const std::string degradation = link.value("degradation", "none");
         return degradation != "none" && degradation != "idle";
       });
+  int backup_robot_count = 0;
+  for (const Json& access_point : status->at("access_points")) {
+    backup_robot_count += access_point.value("link", Json::object()).value("backup_robots", 0);
+  }
+  row["on_backup"] = backup_robot_count;
   for (const char* key : {"demand_hz", "rate_hz", "idle_rate_hz"}) {
     row[key] = status->value(key, Json());
   }
@@ -235,10 +240,11 @@ Result<> run_status(const GlobalOptions& options) {
                   format_cell(status["robots"]["active"]), format_cell(status["robots"]["idle"]),
                   format_cell(status["robots"]["shed"])));
   if (!options.is_json) {
-    print_table(sites, {"site",      "leader",    "replicas",     "cloud",         "local",
-                        "offline",   "suspended", "unreported",   "queued",        "retrying",
-                        "started",   "in_doubt",  "picked",       "failed",        "alarms",
-                        "demand_hz", "rate_hz",   "idle_rate_hz", "congested_aps", "detail"});
+    print_table(sites,
+                {"site",          "leader",     "replicas", "cloud",     "local",   "offline",
+                 "suspended",     "unreported", "queued",   "retrying",  "started", "in_doubt",
+                 "picked",        "failed",     "alarms",   "demand_hz", "rate_hz", "idle_rate_hz",
+                 "congested_aps", "on_backup",  "detail"});
     print_pools(sites);
     print_zones(sites);
     std::ranges::for_each(sites, print_hold);

@@ -58,7 +58,7 @@ struct RobotCore::Implementation {
     grips.record_changes();
   }
 
-  void dispatch_message(RobotTime now, const Endpoint& source,
+  void dispatch_message(RobotTime now, std::size_t interface_index, const Endpoint& source,
                         const proto::DownlinkMessage& message) {
     switch (message.body_case()) {
       case proto::DownlinkMessage::kChunk:
@@ -68,6 +68,12 @@ struct RobotCore::Implementation {
       case proto::DownlinkMessage::kInvitation:
         return chunks.handle_invitation(now, message.invitation());
       case proto::DownlinkMessage::kProbeReply:
+        // A reply through another interface says nothing about the selected one.
+        if (ledger.get_interfaces().handle_probe_reply(now, interface_index,
+                                                       message.probe_reply()) ||
+            interface_index != message_sender.get_interface_index()) {
+          return;
+        }
         ledger.get_router().handle_probe_reply(now, source);
         return chunks.handle_probe_reply(now, message.probe_reply());
       case proto::DownlinkMessage::kBootReply:
@@ -84,7 +90,8 @@ struct RobotCore::Implementation {
   [[nodiscard]] RobotTime get_next_deadline() const {
     return std::min({chunks.get_next_deadline(), leases.get_next_deadline(),
                      journal.get_next_deadline(), ledger.get_next_deadline(),
-                     message_sender.get_next_deadline()});
+                     message_sender.get_next_deadline(),
+                     ledger.get_interfaces().get_next_deadline()});
   }
 
   void detect_pause(RobotTime now) {
@@ -96,7 +103,16 @@ struct RobotCore::Implementation {
 
   void run_due_work(RobotTime now) {
     timings.observe_state(now, leases.get_boot_count());
+    message_sender.update_budgets(now);
     chunks.handle_timeout(now);
+    if (const auto change = ledger.get_interfaces().handle_timeout(now);
+        change != InterfaceSelector::Change::kNone) {
+      if (change == InterfaceSelector::Change::kFailover) {
+        chunks.handle_interface_failover(now);
+      }
+      ledger.handle_interface_change(now);
+      chunks.handle_timeout(now);
+    }
     if (leases.send_due_probes(now, chunks.get_round_trip(), chunks.get_awaited_sequence(now)) &&
         leases.get_detector().needs_reference_probe()) {
       ledger.get_router().probe_reference_brains(now);
@@ -219,21 +235,24 @@ void RobotCore::prefetch_state() const {
   core.message_sender.prefetch_state();
 }
 
-void RobotCore::handle_datagram(RobotTime now, const Endpoint& source, std::string_view packet) {
+void RobotCore::handle_datagram(RobotTime now, const Endpoint& source, std::string_view packet,
+                                std::size_t interface_index) {
   Implementation& core = *implementation_;
   core.detect_pause(now);
   core.message_sender.get_link().set_host_stall(core.stalls.get_newest_stall(now));
   proto::DownlinkMessage message;
-  const auto status = core.message_sender.receive_packet(now, source, packet, message);
+  const auto status =
+      core.message_sender.receive_packet(now, interface_index, source, packet, message);
   if (status == Channel::ReceiveStatus::kRejected) {
     ++core.counters.rejected_packet_count;
     return;
   }
   core.read_tick_events();
   if (status == Channel::ReceiveStatus::kComplete) {
-    core.dispatch_message(now, source, message);
+    core.dispatch_message(now, interface_index, source, message);
   } else if (const auto& owner = core.leases.get_active_grant();
-             owner && owner->endpoint == source) {
+             owner && owner->endpoint == source &&
+             interface_index == core.message_sender.get_interface_index()) {
     core.leases.get_detector().record_transfer_progress(now);
   }
   core.run_due_work(now);
@@ -301,6 +320,7 @@ RobotStatus RobotCore::get_session_status(RobotTime now) const {
       .unsaved_outcome_count = core.journal.get_unsaved_outcomes().size(),
       .has_journal_failed = core.journal.has_failed(),
       .counters = core.counters,
+      .interfaces = core.ledger.get_interfaces().list_interfaces(),
   };
 }
 

@@ -57,7 +57,9 @@ class RobotCore {
   void prefetch_state() const;
 
   // The session half. Each handler also does all work that is due, and can change the deadline.
-  void handle_datagram(RobotTime now, const Endpoint& source, std::string_view packet);
+  // `interface_index` is that of the receiving one in RobotOptions::interfaces.
+  void handle_datagram(RobotTime now, const Endpoint& source, std::string_view packet,
+                       std::size_t interface_index = 0);
   void handle_timeout(RobotTime now);
   void handle_journal_completion(RobotTime now, bool is_synced);
   // For an orderly shutdown: repeats a failed write without waiting for the retry interval.

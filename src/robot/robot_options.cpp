@@ -1,3 +1,6 @@
+#include <net/if.h>
+
+#include <algorithm>
 #include <cmath>
 #include <set>
 
@@ -77,6 +80,41 @@ Result<> validate_joint(const JointSpecification& joint) {
   return validate_grip_sensor(joint);
 }
 
+// The rules of Linux, limited to printable ASCII. Digits and dots alone are an address or an index.
+bool is_interface_name(std::string_view name) {
+  return !name.empty() && name.size() < IFNAMSIZ &&
+         name.find_first_not_of("0123456789.") != std::string_view::npos &&
+         std::ranges::all_of(name, [](char character) {
+           return character > ' ' && character <= '~' && character != '/' && character != ':';
+         });
+}
+
+Result<> validate_interfaces(const std::vector<NetworkInterface>& interfaces) {
+  if (interfaces.size() > kMaxInterfaceCount) {
+    return Error{"interfaces has " + std::to_string(interfaces.size()) +
+                 " entries, expected at most " + std::to_string(kMaxInterfaceCount)};
+  }
+  for (const NetworkInterface& interface : interfaces) {
+    const std::string prefix = "interface \"" + interface.name + "\"";
+    if (!is_interface_name(interface.name)) {
+      return Error{prefix + ": expected the name of a network device, such as wlan0: 1 to " +
+                   std::to_string(IFNAMSIZ - 1) + " ASCII characters without spaces, '/' and ':'"};
+    }
+    if (std::ranges::count(interfaces, interface.name, &NetworkInterface::name) > 1) {
+      return Error{prefix + " is listed twice"};
+    }
+    if (interface.budget_bytes_per_day && !interface.is_metered) {
+      return Error{prefix + " has budget_bytes_per_day, but is_metered is false"};
+    }
+    if (interface.budget_bytes_per_day.value_or(kMinBudgetBytesPerDay) < kMinBudgetBytesPerDay) {
+      return Error{prefix + ": budget_bytes_per_day=" +
+                   std::to_string(*interface.budget_bytes_per_day) + ", expected at least " +
+                   std::to_string(kMinBudgetBytesPerDay) + " bytes, or no value for no limit"};
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<> validate_robot_options(const RobotOptions& options) {
@@ -122,7 +160,7 @@ Result<> validate_robot_options(const RobotOptions& options) {
     return Error{"access_point has " + std::to_string(options.access_point.size()) +
                  " bytes, expected at most " + std::to_string(kMaxAccessPointBytes)};
   }
-  return {};
+  return validate_interfaces(options.interfaces);
 }
 
 }  // namespace fleetbrain

@@ -141,7 +141,7 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
       core_.handle_timeout(read_robot_clock());
       socket_.flush_packets();
       const RobotTime now = read_robot_clock();
-      socket_.replace_unanswered_port(now);
+      socket_.refresh_sockets(now);
       publish_status(now);
       refresh_seeds(now);
       const Duration max_wait_time = core_.has_permit() ? kMaxWaitTimeWithPermit : kMaxWaitTime;
@@ -169,13 +169,17 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
       if (!datagram) {
         return;
       }
-      core_.handle_datagram(read_robot_clock(), datagram->source, datagram->packet);
+      core_.handle_datagram(read_robot_clock(), datagram->source, datagram->packet,
+                            datagram->interface_index);
     }
   }
 
   void publish_status(RobotTime now) {
     RobotStatus status = core_.get_session_status(now);
     observations_.add_status(status);
+    for (std::size_t index = 0; index < status.interfaces.size(); ++index) {
+      status.interfaces[index].error = socket_.get_device_error(index);
+    }
     if (status.has_journal_failed && status.refusal.empty()) {
       status.refusal =
           "journal_path: " + (journal_error_.empty()
@@ -201,6 +205,10 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
     const Result<> result = journal_write_.get();
     journal_error_ = result ? "" : result.error().message;
     core_.handle_journal_completion(read_robot_clock(), static_cast<bool>(result));
+  }
+
+  void select_interface(std::size_t interface_index) override {
+    socket_.select_interface(interface_index);
   }
 
   void send_datagram(const Endpoint& destination, std::string_view packet) override {
@@ -298,7 +306,8 @@ Result<std::unique_ptr<RobotRuntime>> RobotRuntime::start_runtime(RobotOptions r
   if (!journal_file) {
     return Error{"journal_path: " + journal_file.error().message};
   }
-  Result<RobotSocket> socket = RobotSocket::open_socket(runtime_options.dscp);
+  Result<RobotSocket> socket =
+      RobotSocket::open_socket(runtime_options.dscp, robot_options.interfaces);
   RETURN_IF_ERROR(socket);
   RETURN_IF_ERROR(validate_dscp(runtime_options.dscp, robot_options.observation_bytes));
   auto implementation =

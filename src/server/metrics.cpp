@@ -123,6 +123,14 @@ void add_link_metrics(const proto::AccessPointLink& link, const Labels& labels, 
   list.add_metric("fleetbrain_access_point_active_size_ratio",
                   "Share of an active robot's observation size that the link allows.",
                   link.active_size_fraction(), labels);
+  list.add_metric("fleetbrain_access_point_backup_robots", "Its robots on a backup interface.",
+                  link.backup_robot_count(), labels);
+  list.add_metric("fleetbrain_access_point_unprotected_robots",
+                  "Its robots that list other interfaces, of which none is ready.",
+                  link.unprotected_robot_count(), labels);
+  list.add_metric("fleetbrain_access_point_metered_bytes_per_second",
+                  "The traffic of its robots on a metered interface, both ways.",
+                  link.metered_bytes_per_s(), labels);
 }
 
 void add_zone_metrics(const proto::ZoneStatus& zone, const Labels& labels, MetricList& list) {

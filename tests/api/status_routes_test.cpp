@@ -54,6 +54,14 @@ TEST_F(StatusRoutesTest, SummarizesTheLinkReportsOfAnAccessPoint) {
     report.set_nominal_observation_bytes(2000 * index);
     reporting_robot.send_sync();
   }
+  ScriptedRobot& backup_robot = robots.emplace_front(site, 20);
+  backup_robot.boot_robot();
+  backup_robot.state.set_access_point("dock");
+  backup_robot.state.mutable_link()->set_bytes_per_s(500);
+  proto::InterfaceReport& interface = *backup_robot.state.mutable_link()->mutable_interface();
+  interface.set_name("wwan0");
+  interface.set_is_backup(true);
+  interface.set_is_metered(true);
   robots.pop_back();  // It goes offline, and its report no longer counts.
   for (int second = 0; second < 4; ++second) {
     for (ScriptedRobot& reporting_robot : robots) {
@@ -66,7 +74,10 @@ TEST_F(StatusRoutesTest, SummarizesTheLinkReportsOfAnAccessPoint) {
   EXPECT_EQ(access_points.back()["link"], json::parse(R"({"degradation": "active_size",
       "bytes_per_s": 3000, "queueing_delay_ms": 2, "active_rate_fraction": 0.75,
       "active_size_fraction": 0.5, "active_rate_hz": 7.5, "nominal_rate_hz": 10,
-      "active_observation_bytes": 1500, "nominal_observation_bytes": 3000})"));
+      "active_observation_bytes": 1500, "nominal_observation_bytes": 3000,
+      "backup_robots": 1, "unprotected_robots": 0, "metered_bytes_per_s": 500})"));
+  EXPECT_EQ(get_json(kSitePath + "/robots/20")["interface"], json::parse(R"({"name": "wwan0",
+      "backup": true, "metered": true, "unprotected": false})"));
 }
 
 TEST_F(StatusRoutesTest, FilteredPageHasBoundedWork) {

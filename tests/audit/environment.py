@@ -72,6 +72,10 @@ class Environment:
         return [(fault.start, fault.end) for fault in self.faults if key == (
             fault.kind, fault.settings.get("site"), fault.settings.get("access_point"))]
 
+    def get_outages(self, power_on: Event) -> list[Interval]:
+        """Returns the outages of the robot's access point that leave it without a path."""
+        return [] if "cellular" in self.scenario else self.get_link_faults(power_on, "ap_outage")
+
     def get_brain_recovery_times(self) -> list[float]:
         return [fault.end for fault in self.brain_faults] + [
             fault.start for fault in self.brain_faults if fault.kind in STOP_KINDS]

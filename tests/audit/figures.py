@@ -43,7 +43,7 @@ class Figures:
 
     def add_chunk_runs(self, boot: Boot) -> None:
         start, end = boot.environment.get_measured_interval()
-        outages = boot.environment.get_link_faults(boot.power_on, "ap_outage")
+        outages = boot.environment.get_outages(boot.power_on)
         intervals = list(subtract_intervals((max(start, boot.start), min(end, boot.end)), outages))
         for interval in intervals:
             idle_intervals = subtract_intervals(interval, boot.find_active_intervals())

@@ -124,7 +124,7 @@ std::string BrainHarness::seal_message(Robot& robot, const proto::UplinkMessage&
 }
 
 void BrainHarness::deliver_packet(const std::string& packet, Duration age) {
-  core->handle_datagram(now, {now - age, {}, packet}, shard_);
+  core->handle_datagram(now, {now - age, source, packet}, shard_);
 }
 
 void BrainHarness::send_message(Robot& robot, const proto::UplinkMessage& message) {
@@ -194,7 +194,8 @@ void BrainHarness::reset_counts() {
   }
 }
 
-void BrainHarness::send_datagram(const Endpoint& /*destination*/, std::string_view packet) {
+void BrainHarness::send_datagram(const Endpoint& destination, std::string_view packet) {
+  newest_destination = destination;
   Robot& robot = robots.at(parse_packet_identity(packet)->robot_id.value);
   proto::DownlinkMessage& reply = robot.replies.emplace_back();
   CHECK(robot.channel.receive_packet(now.time_since_epoch(), {}, packet, reply) ==

@@ -76,6 +76,8 @@ class BrainHarness : public BrainEnvironment, public DatagramSink {
   void submit_ledger_request(std::uint64_t request_id, proto::LedgerRequest request) override;
 
   BrainTime now{1000s};
+  Endpoint source;              // Of the packets that the brain receives.
+  Endpoint newest_destination;  // Of those that it sends.
   Duration batch_base = 8ms;
   Duration per_robot = 2ms;
   std::int64_t padding_size = 1;  // A batch costs as much as the next multiple of this size.

@@ -75,6 +75,7 @@ void ScriptedCluster::reboot_robot() {
   if (has_write_failed_) {
     mark_grip_record_stale(journal);  // As JournalFile does.
   }
+  uplink_index_ = 0;
   core_.emplace(options_, RobotCredentials{{}, kRobotKey, {get_endpoint(2), get_endpoint(3)}},
                 journal, random_, static_cast<RobotEnvironment&>(*this), fallback_);
 }
@@ -173,9 +174,15 @@ void ScriptedCluster::observe_uplink(RobotTime now, const Endpoint& destination,
                                      const proto::UplinkMessage& message) {
   const std::uint32_t brain_index = destination.port - kFirstPort;
   sent_messages.push_back({now, brain_index, message});
-  if (is_link_up) {
-    events_.emplace(now + link_delay + brains.at(brain_index).route_delay,
-                    [this, brain_index, message] { reply_to_message(brain_index, message); });
+  const ScriptedInterface& interface = interfaces.at(uplink_index_);
+  if (is_link_up && interface.is_up && interface.unreachable_brain_index != brain_index &&
+      !(interface.loses_requests && message.has_chunk_request())) {
+    events_.emplace(now + link_delay + interface.delay + brains.at(brain_index).route_delay,
+                    [this, brain_index, message, index = uplink_index_] {
+                      reply_index_ = index;
+                      reply_to_message(brain_index, message);
+                      reply_index_.reset();
+                    });
   }
 }
 
@@ -188,12 +195,14 @@ void ScriptedCluster::send_to_robot(std::uint32_t brain_index,
 
 void ScriptedCluster::Downlink::send_datagram(const Endpoint& /*destination*/,
                                               std::string_view packet) {
-  cluster.events_.emplace(cluster.now_ + delay,
-                          [this, source = get_endpoint(brain_index), bytes = std::string(packet)] {
-                            if (cluster.is_link_up) {
-                              cluster.core_->handle_datagram(cluster.now_, source, bytes);
-                            }
-                          });
+  const std::size_t index = cluster.reply_index_.value_or(cluster.uplink_index_);
+  cluster.events_.emplace(
+      cluster.now_ + delay + cluster.interfaces.at(index).delay,
+      [this, index, source = get_endpoint(brain_index), bytes = std::string(packet)] {
+        if (cluster.is_link_up && cluster.interfaces.at(index).is_up) {
+          cluster.core_->handle_datagram(cluster.now_, source, bytes, index);
+        }
+      });
 }
 
 void ScriptedCluster::reply_to_message(std::uint32_t brain_index,

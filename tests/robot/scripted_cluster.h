@@ -44,6 +44,14 @@ struct ScriptedBrain {
   Duration motion_lag{};
 };
 
+// One of RobotOptions::interfaces, or the only path of a robot without any.
+struct ScriptedInterface {
+  bool is_up = true;
+  bool loses_requests = false;
+  std::optional<std::uint32_t> unreachable_brain_index;
+  Duration delay{};  // Added to the cluster's link_delay, each way.
+};
+
 using MessageFilter = bool (proto::UplinkMessage::*)() const;
 
 struct SentMessage {
@@ -96,6 +104,7 @@ class ScriptedCluster final : private RobotEnvironment {
 
   // The script.
   std::array<ScriptedBrain, 4> brains;
+  std::array<ScriptedInterface, 2> interfaces;
   bool runs_ticks = true;  // False pauses the tick thread, or leaves it to the test.
   std::uint64_t ledger_id = 0;
   bool is_link_up = true;
@@ -131,6 +140,7 @@ class ScriptedCluster final : private RobotEnvironment {
     Duration delay{};
   };
 
+  void select_interface(std::size_t interface_index) override { uplink_index_ = interface_index; }
   void send_datagram(const Endpoint& /*destination*/, std::string_view packet) override {
     uplink_bytes += packet.size();
   }
@@ -153,6 +163,8 @@ class ScriptedCluster final : private RobotEnvironment {
   SecureRandom random_{SecretKey{1}};
   Downlink downlink_{*this};
   Channel brain_channel_;
+  std::size_t uplink_index_ = 0;            // Of the selected interface.
+  std::optional<std::size_t> reply_index_;  // Of the message that a brain is handling.
   bool has_write_failed_ = false;
   std::optional<RobotCore> core_;
   // So that tick_allocation_count covers recording.

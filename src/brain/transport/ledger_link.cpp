@@ -96,7 +96,11 @@ void LedgerLink::forward_call(BrainTime now, const RobotIdentity& identity, cons
   if (site == sites_.end()) {
     return;
   }
-  site->second.call_sources[identity.robot_id.value] = source;
+  // A replayed or delayed call must not redirect the prompts. Sync ids fall only after a restore.
+  if (CallSource& newest = site->second.call_sources[identity.robot_id.value];
+      message.sync_request().sync_id() > newest.sync_id || now >= newest.expiry) {
+    newest = {source, message.sync_request().sync_id(), now + 3 * kSyncInterval};
+  }
   proto::RobotCall call;
   call.set_robot_id(identity.robot_id.value);
   call.set_key_generation(get_ledger_key_generation(identity));
@@ -244,7 +248,7 @@ void LedgerLink::relay_prompt(BrainTime now, const proto::RobotPrompt& prompt) {
   proto::DownlinkMessage message;
   *message.mutable_sync_prompt() = prompt.prompt();
   channels_.send_message(now, make_robot_key(site->first, RobotId{prompt.robot_id()}),
-                         site->second.call_sources.at(prompt.robot_id()), message,
+                         site->second.call_sources.at(prompt.robot_id()).endpoint, message,
                          kRequestTimeout / 4);
 }
 

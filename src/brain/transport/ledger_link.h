@@ -44,13 +44,19 @@ class LedgerLink {
     std::uint32_t robot_count = 0;
     double demand_hz = 0;
   };
+  // Where a robot's prompts go.
+  struct CallSource {
+    Endpoint endpoint;
+    std::uint64_t sync_id = 0;            // 0 for a boot.
+    BrainTime expiry = BrainTime::min();  // Until then only a later sync replaces it.
+  };
   struct Site {
     std::uint64_t revocation_version = 0;
     RobotTotals present;  // The robots that send requests to this brain.
     RobotTotals placed;   // According to the site's leader.
     BrainTime placed_expiry = BrainTime::min();
     std::uint64_t last_replied_report_id = 0;
-    boost::unordered_flat_map<std::uint32_t, Endpoint> call_sources;  // The newest, by robot id.
+    boost::unordered_flat_map<std::uint32_t, CallSource> call_sources;  // By robot id.
     CallWindow calls;
     std::vector<CallWindow::Call> delayed_calls;
 

@@ -136,6 +136,9 @@ void FleetMonitor::record_sync(BrainTime now, RobotId robot_id, const proto::Syn
   timings_.record_sync(now, robot_id, sync);
   view.access_point.assign(sync.access_point(), 0, kMaxAccessPointBytes);
   view.link = sync.has_link() ? std::optional(sync.link()) : std::nullopt;
+  if (sync.link().interface().name().size() > kMaxAccessPointBytes) {
+    view.link->mutable_interface()->mutable_name()->resize(kMaxAccessPointBytes);
+  }
   const proto::RobotMode mode = get_reported_mode(sync);
   context_.availability.update_robot(robot_id, mode);
   set_mode(robot_id, view, mode,
@@ -433,6 +436,9 @@ proto::RobotStatus FleetMonitor::describe_robot(BrainTime now, RobotId robot_id,
   timings_.describe_timings(now, status);
   status.set_is_link_fault(is_link_fault(status.mode(), view.reason, view.link));
   status.set_path_fault(get_path_fault(status.mode(), view.reason, view.link));
+  if (view.link && view.link->has_interface() && status.mode() != ROBOT_MODE_OFFLINE) {
+    *status.mutable_interface() = view.link->interface();
+  }
   status.set_sdk_version(robot.sdk_version());
   status.set_labels(robot.labels());
   status.set_pool(robot.pool());

@@ -6,6 +6,12 @@
 namespace fleetbrain {
 
 void LinkSummary::add_report(const proto::LinkReport& report) {
+  unprotected_robot_count_ += report.interface().lacks_alternative() ? 1 : 0;
+  metered_bytes_per_s_ += report.interface().is_metered() ? report.bytes_per_s() : 0;
+  if (report.interface().is_backup()) {
+    ++backup_robot_count_;
+    return;
+  }
   const int degradation = std::clamp<int>(report.degradation(), 0, proto::LinkDegradation_MAX);
   ++degradation_counts_[degradation];
   ++report_count_;
@@ -22,7 +28,7 @@ void LinkSummary::add_report(const proto::LinkReport& report) {
 }
 
 std::optional<proto::AccessPointLink> LinkSummary::get_status() const {
-  if (report_count_ == 0) {
+  if (report_count_ + backup_robot_count_ == 0) {
     return std::nullopt;
   }
   int median = 0;
@@ -30,11 +36,14 @@ std::optional<proto::AccessPointLink> LinkSummary::get_status() const {
     count += degradation_counts_[++median];
   }
   const auto compute_mean = [&](std::uint64_t sum) {
-    return static_cast<float>(sum) / static_cast<float>(report_count_);
+    return static_cast<float>(sum) / static_cast<float>(std::max(report_count_, 1U));
   };
   proto::AccessPointLink status;
   status.set_degradation(static_cast<proto::LinkDegradation>(median));
   status.set_bytes_per_s(bytes_per_s_);
+  status.set_backup_robot_count(backup_robot_count_);
+  status.set_unprotected_robot_count(unprotected_robot_count_);
+  status.set_metered_bytes_per_s(metered_bytes_per_s_);
   status.set_queueing_delay_ms(compute_mean(queueing_delay_sum_us_) / 1000);
   status.set_active_rate_fraction(1 - compute_mean(rate_reduction_sum_percent_) / 100);
   status.set_active_size_fraction(1 - compute_mean(size_reduction_sum_percent_) / 100);

@@ -18,7 +18,10 @@ class LinkSummary {
 
  private:
   std::array<std::uint32_t, proto::LinkDegradation_ARRAYSIZE> degradation_counts_{};
-  std::uint32_t report_count_ = 0;
+  std::uint32_t backup_robot_count_ = 0;
+  std::uint32_t unprotected_robot_count_ = 0;
+  std::uint64_t metered_bytes_per_s_ = 0;
+  std::uint32_t report_count_ = 0;  // Of the robots on their first interface.
   std::uint64_t bytes_per_s_ = 0;
   std::uint64_t queueing_delay_sum_us_ = 0;
   std::uint64_t rate_reduction_sum_percent_ = 0;

@@ -58,6 +58,10 @@ struct UpcomingRequest {
 // back into the session half of any core.
 class RobotEnvironment : public DatagramSink {
  public:
+  // Later calls of send_datagram and is_blocked refer to this one of RobotOptions::interfaces.
+  // Until the first call they refer to the first one.
+  virtual void select_interface(std::size_t /*interface_index*/) {}
+
   // Starts to write and sync `bytes`, which are valid only during the call. The environment later
   // calls RobotCore::handle_journal_completion. At most one write is in progress.
   virtual void write_journal(JournalWriteMode mode, std::string_view bytes) = 0;

@@ -2,36 +2,43 @@
 
 #include <array>
 #include <optional>
+#include <span>
 #include <vector>
 
-#include "fleetbrain/result.h"
-#include "fleetbrain/time.h"
-#include "support/common/process_descriptor.h"
-#include "support/common/send_queue.h"
+#include "fleetbrain/network_interface.h"
+#include "robot/platform/interface_socket.h"
 
 namespace fleetbrain {
 
 // Fails if packets with this code point cannot carry such an observation efficiently over Wi-Fi.
 Result<> validate_dscp(int dscp, std::size_t observation_bytes);
 
-// An unconnected, non-blocking UDP socket on an ephemeral port, and the means to wait for it. Being
-// unbound to an address, it keeps working when the robot's address changes.
+// One InterfaceSocket for each of the robot's network interfaces, and the means to wait for them.
 class RobotSocket {
  public:
   struct Datagram {
     Endpoint source;
     std::string_view packet;  // Valid until the next receive_datagram.
+    std::size_t interface_index = 0;
   };
 
-  static Result<RobotSocket> open_socket(int dscp = 0);
+  // `interfaces` must pass validate_robot_options. If it is empty, there is one for any device.
+  static Result<RobotSocket> open_socket(int dscp = 0,
+                                         std::span<const NetworkInterface> interfaces = {});
 
+  // For send_datagram and is_blocked.
+  void select_interface(std::size_t interface_index) { selected_index_ = interface_index; }
   // Queues the packet until flush_packets.
-  void send_datagram(const Endpoint& destination, std::string_view packet);
-  // Moves to a new port if a destination stays silent: a robot's retries would keep a dead entry of
-  // a NAT alive for good. The previous port still receives. Call it regularly.
-  void replace_unanswered_port(RobotTime now);
-  void flush_packets() { output_.flush_packets(); }
-  [[nodiscard]] bool is_blocked() const { return output_.is_blocked(); }
+  void send_datagram(const Endpoint& destination, std::string_view packet) {
+    sockets_[selected_index_].send_datagram(destination, packet);
+  }
+  // Calls InterfaceSocket::replace_unanswered_port and refresh_device. Call it regularly.
+  void refresh_sockets(RobotTime now);
+  void flush_packets();
+  [[nodiscard]] bool is_blocked() const { return sockets_[selected_index_].is_blocked(); }
+  [[nodiscard]] const std::string& get_device_error(std::size_t interface_index) const {
+    return sockets_[interface_index].get_device_error();
+  }
   std::optional<Datagram> receive_datagram();
   // Returns when a datagram is waiting, when a blocked socket is writable, after `timeout`, or
   // after interrupt_wait.
@@ -39,27 +46,16 @@ class RobotSocket {
   // Any thread. Makes one system call, which never blocks.
   void interrupt_wait() const noexcept;
   // False in a forked child.
-  [[nodiscard]] bool is_open() const noexcept { return static_cast<bool>(socket_); }
+  [[nodiscard]] bool is_open() const noexcept { return static_cast<bool>(event_); }
 
  private:
-  // A destination that has not answered since the newest change of port.
-  struct UnansweredFlow {
-    Endpoint destination;
-    std::optional<RobotTime> first_send_time;
-    bool has_new_packet = true;  // Since the newest replace_unanswered_port.
-    bool is_bypassed = false;    // Another destination has answered meanwhile.
-  };
+  RobotSocket(std::vector<InterfaceSocket> sockets, ProcessDescriptor event)
+      : sockets_(std::move(sockets)), event_(std::move(event)) {}
 
-  RobotSocket(ProcessDescriptor socket, ProcessDescriptor event, int dscp)
-      : socket_(std::move(socket)), event_(std::move(event)), output_(socket_.get()), dscp_(dscp) {}
-
-  ProcessDescriptor socket_;
-  ProcessDescriptor previous_socket_{[] { return -1; }};
+  std::vector<InterfaceSocket> sockets_;
   ProcessDescriptor event_;
-  SendQueue output_;
-  int dscp_;
-  std::vector<UnansweredFlow> flows_;
-  int timeout_doubling_count_ = 0;
+  std::size_t selected_index_ = 0;
+  std::size_t receive_index_ = 0;  // It rotates, so that a flood on one interface starves no other.
   std::array<char, kMaxPacketBytes> buffer_{};
 };
 

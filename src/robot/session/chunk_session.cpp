@@ -431,6 +431,18 @@ void ChunkSession::handle_lease_change(RobotTime now, GrantManager::Change chang
   }
 }
 
+void ChunkSession::handle_interface_failover(RobotTime now) {
+  deliveries_.handle_interface_change(now);
+  context_.leases.handle_interface_change();
+  timing_.require_request(now);
+  cycle_.cancel_timeouts(cycle_.get_newest_sequence());
+  cycle_.schedule_extra_request();
+  // The owner may have failed too, or may hold a chunk that the old interface has lost.
+  if (context_.leases.get_active_grant()) {
+    update_detector().suspect_owner(now);
+  }
+}
+
 // An idle robot, and one whose link limits its rate, retries only to stay covered.
 void ChunkSession::schedule_retry(RobotTime now) {
   const bool has_failed =

@@ -23,6 +23,8 @@ class ChunkSession {
   void handle_invitation(RobotTime now, const proto::Invitation& message);
   void handle_probe_reply(RobotTime now, proto::ProbeReply message);
   void handle_lease_change(RobotTime now, GrantManager::Change change);
+  // The robot has left a network interface that failed, so no request on it is awaited.
+  void handle_interface_failover(RobotTime now);
   // Reports overdue requests to the FailoverDetector, and sends the request that is due.
   void handle_timeout(RobotTime now);
   [[nodiscard]] RobotTime get_next_deadline() const;
@@ -45,6 +47,7 @@ class ChunkSession {
   [[nodiscard]] PlanSequence get_awaited_sequence(RobotTime now) const;
   // Of the newest chunk.
   [[nodiscard]] Duration get_start_delay() const { return start_delay_; }
+  [[nodiscard]] RobotTime get_coverage_end() const { return publisher_.get_coverage_end(); }
   [[nodiscard]] RobotTime get_gap_end() const { return publisher_.get_gap_end(); }
   [[nodiscard]] const DemandTracker& get_demand() const { return demand_; }
   [[nodiscard]] Duration get_period() const { return cycle_.get_period(); }

@@ -163,6 +163,14 @@ bool DeliveryMonitor::handle_owner_change(RobotTime now) {
   return has_path_failed;
 }
 
+void DeliveryMonitor::handle_interface_change(RobotTime now) {
+  outage_end_time_ = now;
+  wait_start_time_ = RobotTime::max();
+  overdue_time_.reset();
+  lossy_end_time_ = RobotTime::min();
+  previous_fault_ = proto::PATH_FAULT_NONE;
+}
+
 void DeliveryMonitor::handle_timeout(RobotTime now) {
   if (now >= offer_time_) {
     offer_move(now);

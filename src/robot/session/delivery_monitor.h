@@ -32,6 +32,8 @@ class DeliveryMonitor {
                                      bool has_unanswered_request) const;
   // Selects the new owner's path. Returns true if the previous one has failed.
   bool handle_owner_change(RobotTime now);
+  // Forgets the evidence that the previous network interface has caused.
+  void handle_interface_change(RobotTime now);
   void handle_timeout(RobotTime now);
   [[nodiscard]] RobotTime get_next_deadline() const { return offer_time_; }
 

@@ -276,7 +276,8 @@ bool FailoverDetector::is_silent(const Peer& peer) {
 
 // The link's jitter alone can put another brain's replies first.
 bool FailoverDetector::has_failed(const Peer& peer) const {
-  if (&peer == &owner_ && round_time_ < transfer_time_ + 3 * kProgressInterval) {
+  if (&peer == &owner_ &&
+      round_time_ < std::max(transfer_time_ + 3 * kProgressInterval, deferral_end_time_)) {
     return false;
   }
   return is_silent(peer) && peer.missed_round_count >= get_failure_threshold() &&

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <utility>
@@ -51,6 +52,8 @@ class FailoverDetector {
   void reset_standby();
   // The owner has sent a packet that is no whole message: a transfer is in progress.
   void record_transfer_progress(RobotTime now) { transfer_time_ = now; }
+  // The owner does not count as failed before `time`: another interface may still reach it.
+  void defer_failover(RobotTime time) { deferral_end_time_ = std::max(deferral_end_time_, time); }
   void set_min_round_interval(Duration interval) { timing_.min_round_interval = interval; }
   void set_timing(const Timing& timing) { timing_ = timing; }
 
@@ -148,6 +151,7 @@ class FailoverDetector {
   std::uint32_t round_ = 0;
   std::uint32_t first_round_ = 0;  // Of the current or, in kServed, the previous state.
   RobotTime transfer_time_ = RobotTime::min();
+  RobotTime deferral_end_time_ = RobotTime::min();
   RobotTime round_time_;
   RobotTime progress_time_;  // Of the newest change of state, standby or evidence.
   Random random_;

@@ -16,6 +16,12 @@ void GrantManager::drop_grants() {
   detector_.reset_standby();
 }
 
+void GrantManager::handle_interface_change() {
+  probe_losses_ = {};
+  detector_.reset_owner();
+  detector_.reset_standby();
+}
+
 bool GrantManager::start_takeover(Epoch epoch) {
   if (epoch <= highest_active_epoch_) {
     return false;

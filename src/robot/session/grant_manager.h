@@ -39,6 +39,8 @@ class GrantManager {
   // Drops the grants of the previous boot.
   void start_boot(BootCount boot_count);
   void drop_grants();
+  // Forgets what the probes through the previous network interface have shown.
+  void handle_interface_change();
   // Drops the grants, and accepts no other up to `epoch`. Returns false, and changes nothing,
   // unless `epoch` is above that of every earlier active grant and takeover.
   bool start_takeover(Epoch epoch);

@@ -29,6 +29,7 @@ class LedgerRouter {
   void replace_seeds(SeedSelector seeds) { seeds_ = std::move(seeds); }
   // As SyncReply.remote_seed, which may be empty.
   void set_remote_seed(const proto::Grant& address);
+  [[nodiscard]] const Endpoint& get_seed(std::size_t index) const { return seeds_.get_seed(index); }
   void probe_reference_brains(RobotTime now);
   void handle_probe_reply(RobotTime now, const Endpoint& source);
 

@@ -264,6 +264,15 @@ void LedgerSession::handle_sync_prompt(RobotTime now, const proto::SyncPrompt& p
   }
 }
 
+void LedgerSession::handle_interface_change(RobotTime now) {
+  router_.reset_route();
+  retry_count_ = 0;
+  is_next_call_periodic_ = false;
+  if (next_call_time_ != RobotTime::max()) {
+    schedule_call(now);
+  }
+}
+
 bool LedgerSession::has_pending_work() const {
   if (!journal_.get_unsaved_outcomes().empty()) {
     return true;
@@ -369,6 +378,7 @@ void LedgerSession::encode_sync_request(RobotTime now, proto::SyncRequest& reque
   request.mutable_link()->set_path_fault(fault);
   context_.message_sender.fill_link_report(
       now, !chunks_.lacks_input() && fault == proto::PATH_FAULT_NONE, *request.mutable_link());
+  interfaces_.fill_link_report(*request.mutable_link());
   // On such a route a brain refuses requests for their deadline, however fast it is.
   if (fault == proto::PATH_FAULT_NONE && reported_state_.session_state != SessionState::kCloud &&
       chunks_.get_min_round_trip() - 1us * request.link().queueing_delay_us() >

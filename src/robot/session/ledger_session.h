@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "robot/session/chunk_session.h"
+#include "robot/session/interface_selector.h"
 #include "robot/session/ledger_router.h"
 #include "robot/session/operator_session.h"
 #include "support/common/random.h"
@@ -19,6 +20,8 @@ class LedgerSession {
   void handle_boot_reply(RobotTime now, const Endpoint& source, const proto::BootReply& reply);
   void handle_sync_reply(RobotTime now, const Endpoint& source, const proto::SyncReply& reply);
   void handle_sync_prompt(RobotTime now, const proto::SyncPrompt& prompt);
+  // Calls at once, so that the ledger's replies and prompts take the new network interface.
+  void handle_interface_change(RobotTime now);
   // Sends the call that is due, or a sync if the state has changed.
   void handle_timeout(RobotTime now);
   [[nodiscard]] RobotTime get_next_deadline() const {
@@ -27,6 +30,9 @@ class LedgerSession {
   }
   [[nodiscard]] SessionState get_state(RobotTime now) const;
   LedgerRouter& get_router() { return router_; }
+  // It probes the seeds of the router, and each sync reports its choice.
+  InterfaceSelector& get_interfaces() { return interfaces_; }
+  [[nodiscard]] const InterfaceSelector& get_interfaces() const { return interfaces_; }
 
  private:
   // The parts of a SyncRequest whose change the ledger must learn at once.
@@ -62,6 +68,7 @@ class LedgerSession {
   Random random_;
   LedgerRouter router_;
   OperatorSession operator_{context_, chunks_};
+  InterfaceSelector interfaces_{context_, chunks_, router_, secure_random_};
 
   std::string boot_nonce_;  // Empty unless a boot request is in progress.
   BootCount expected_boot_count_;

@@ -30,6 +30,8 @@ constexpr double kProportionalGain = 2;
 // kMemoryTime. Large requests collide before they queue, and so leave little time to stop.
 constexpr double kRecoverySpeed = 0.85;
 constexpr double kLargeRequestRecoverySpeed = 0.32;
+// A metered link bridges outages, of which most end before the size has doubled.
+constexpr double kMeteredRecoverySpeed = 0.05;
 // Per second. The part of the level that lies between the minimum size and the full rate lowers no
 // demand, and would otherwise accumulate until some robots yield rate while others have size left.
 constexpr double kLevelDecayRate = 0.2;
@@ -291,8 +293,9 @@ double LinkController::update_recovery(Duration elapsed, Duration target) {
   if (level_ > demand_.get_min_size_level() && level_ < demand_.get_full_rate_level()) {
     return progress * kRecoverySpeed + kLevelDecayRate * (level_ - demand_.get_min_size_level());
   }
-  return progress *
-         (demand_.limits_large_requests(level_) ? kLargeRequestRecoverySpeed : kRecoverySpeed);
+  const double large_request_speed =
+      budget_pressure_ ? kMeteredRecoverySpeed : kLargeRequestRecoverySpeed;
+  return progress * (demand_.limits_large_requests(level_) ? large_request_speed : kRecoverySpeed);
 }
 
 void LinkController::change_level(double change) {
@@ -301,7 +304,9 @@ void LinkController::change_level(double change) {
 
 // The proportional term sheds no robot.
 double LinkController::get_level() const {
-  return std::clamp(demand_.get_min_rate_level(), level_, level_ + proportional_level_);
+  const double level =
+      std::clamp(demand_.get_min_rate_level(), level_, level_ + proportional_level_);
+  return budget_pressure_ ? std::max(level, get_metered_level()) : level;
 }
 
 // Large requests make a FIFO queue fluctuate long before it is full, which shows as jitter.
@@ -341,9 +346,11 @@ bool LinkController::has_delay_peaks() const {
 // Noise alone stops the slow start of some robots on a link without any queue. The absence of a
 // queue means that only once the other robots can have completed theirs.
 bool LinkController::may_collapse() const {
-  return is_busy() && (slow_start_time_ > 0ns || has_collapsed_ || has_confirmed_queue_ ||
-                       level_ > demand_.get_min_size_level() || has_delay_peaks() ||
-                       get_relative_long_term_delay() >= kMaxNoiseFraction);
+  // A metered link has a scheduler in place of contention.
+  return is_busy() && !budget_pressure_ &&
+         (slow_start_time_ > 0ns || has_collapsed_ || has_confirmed_queue_ ||
+          level_ > demand_.get_min_size_level() || has_delay_peaks() ||
+          get_relative_long_term_delay() >= kMaxNoiseFraction);
 }
 
 double LinkController::get_relative_long_term_delay() const {

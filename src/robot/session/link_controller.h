@@ -28,6 +28,13 @@ class LinkController {
   // The robot has a new owner. If the previous path `has_failed` and the new one delivers, the
   // losses were no congestion, and the level returns to its value before them.
   void select_path(const Endpoint& brain, bool has_failed);
+  // The robot changes from the interface of `previous` to this one, whose probes have measured
+  // `round_trips`. `is_backup` means that it is not the robot's first interface.
+  void resume_from(const LinkController& previous, const Endpoint& brain,
+                   const RoundTripWindow& round_trips, bool is_backup);
+  // Marks the link as metered. At a `pressure` of 0 only an idle robot has its minimum demand, and
+  // at 1 an active one too.
+  void set_budget_pressure(double pressure) { budget_pressure_ = pressure; }
   PathTable& get_paths() { return paths_; }
   [[nodiscard]] const PathState& get_path() const { return paths_.get_active_path(); }
 
@@ -112,6 +119,8 @@ class LinkController {
   double update_recovery(Duration elapsed, Duration target);
   void change_level(double change);
   [[nodiscard]] double get_level() const;
+  // The lowest level of a metered link.
+  [[nodiscard]] double get_metered_level() const;
   // The robot has yielded to a queue, or has not yet reached its nominal large requests.
   [[nodiscard]] bool is_busy() const;
   [[nodiscard]] bool is_video_outage() const {
@@ -145,6 +154,7 @@ class LinkController {
   double idle_fraction_ = 0;      // 1 while the robot is idle; it decays after an activation.
   double period_factor_ = 1;      // Drawn for each request.
   Duration slow_start_time_;      // What remains of a slow start that meets no queue.
+  std::optional<double> budget_pressure_;
   DelayHistory delays_;
   HostStall host_stall_;
   Duration surge_delay_{};                // What remains of predict_surge_delay().

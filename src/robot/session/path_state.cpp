@@ -45,6 +45,10 @@ void PathState::inherit_measurements(const PathState& previous) {
     round_trips_.expect_round_trip(distance_);
   }
   is_owner_new_ |= requests_[0].sequence != 0;
+  forget_requests();
+}
+
+void PathState::forget_requests() {
   transit_time_us_.reset();
   transfer_.reset();
   is_brain_at_packet_limit_ = false;

@@ -23,6 +23,8 @@ class PathState {
   // The path becomes the active one. Jitter and loss mostly arise on the hop that all paths share,
   // so it starts with the measurements of `previous`, corrected for its own distance.
   void inherit_measurements(const PathState& previous);
+  // No request so far will get its reply on this path.
+  void forget_requests();
   // Of a probe of this path's brain.
   void record_distance(RobotTime now, Duration round_trip);
   // The brain has asked for the end of a request, or for more of it than a repair may send.

@@ -34,6 +34,11 @@ class SeedSelector {
   // Discards the brain's earlier replies.
   void record_silence(const Endpoint& endpoint);
 
+  // `index` is taken modulo the number of seeds.
+  [[nodiscard]] const Endpoint& get_seed(std::size_t index) const {
+    return seeds_[index % seeds_.size()].endpoint;
+  }
+
  private:
   struct Seed {
     Endpoint endpoint;

@@ -18,6 +18,8 @@ class VideoControl {
   // `ends_outage` means that no brain had answered for a long time.
   void record_downlink(RobotTime now, const proto::DownlinkMessage& message, bool ends_outage);
   void record_owner_change();
+  // The replies to earlier frames do not pass this interface.
+  void record_interface_change() { unanswered_frames_.clear(); }
 
   // The newest observation was video.
   [[nodiscard]] bool is_active() const { return is_active_; }

@@ -31,6 +31,18 @@ Duration get_permit_lead_time(const ControlSettings& control) {
   return from_seconds(2 / control.rate_hz) + control.horizon / 4;
 }
 
+std::vector<NetworkInterface> list_interfaces(const Scenario& scenario) {
+  if (!scenario.cellular) {
+    return {};
+  }
+  NetworkInterface cellular{.name = "cellular", .is_metered = true};
+  if (const double budget_mb = scenario.cellular->budget_mb_per_day; budget_mb > 0) {
+    cellular.budget_bytes_per_day =
+        std::max<std::uint64_t>(std::llround(1e6 * budget_mb), kMinBudgetBytesPerDay);
+  }
+  return {{.name = "wifi"}, cellular};
+}
+
 }  // namespace
 
 std::shared_ptr<const RobotOptions> make_robot_options(const Scenario& scenario,
@@ -52,7 +64,8 @@ std::shared_ptr<const RobotOptions> make_robot_options(const Scenario& scenario,
                    .is_simulated = true,
                    .observation_bytes = control.observation_bytes,
                    .min_observation_bytes = control.min_observation_bytes,
-                   .labels = zone ? std::vector{*zone} : std::vector<std::string>()});
+                   .labels = zone ? std::vector{*zone} : std::vector<std::string>(),
+                   .interfaces = list_interfaces(scenario)});
 }
 
 SimulatedArm::SimulatedArm(const ArmContext& context, std::uint32_t robot,
@@ -75,6 +88,8 @@ SimulatedArm::SimulatedArm(const ArmContext& context, std::uint32_t robot,
 void SimulatedArm::power_on(Duration now, std::string_view journal, const RobotClock& clock) {
   CHECK(!core_);
   clock_ = clock;
+  radio_ = Radio::kWifi;
+  cellular_bytes_ = 0;
   if (const PolicySettings& policy = get_pool_policy(context_.scenario, location_.pool);
       policy.state_bytes > 0) {
     state_monitor_ = std::make_unique<StateMonitor>(policy.cache);
@@ -192,10 +207,11 @@ Duration SimulatedArm::get_next_event_tick_time() const {
 }
 
 void SimulatedArm::handle_datagram(Duration now, const Endpoint& source, std::string_view packet,
-                                   bool is_injected) {
+                                   Radio radio, bool is_injected) {
   is_datagram_injected_ = is_injected;
   if (core_) {
-    core_->handle_datagram(clock_.to_robot_time(now), source, packet);
+    core_->handle_datagram(clock_.to_robot_time(now), source, packet,
+                           static_cast<std::size_t>(radio));
   }
 }
 
@@ -221,7 +237,8 @@ RobotStatus SimulatedArm::get_status(Duration now) const {
 
 void SimulatedArm::send_datagram(const Endpoint& destination, std::string_view packet) {
   traffic_.uplink_bytes += packet.size();
-  environment_.send_datagram(destination, packet);
+  cellular_bytes_ += radio_ == Radio::kCellular ? packet.size() : 0;
+  environment_.send_datagram(radio_, destination, packet);
 }
 
 void SimulatedArm::write_journal(JournalWriteMode mode, std::string_view bytes) {
@@ -424,6 +441,10 @@ void SimulatedArm::record_activity(Duration now, const RobotTask* task) {
 void SimulatedArm::flush_traffic(Duration now) {
   traffic_.duration = now - traffic_.time;
   context_.history.record_event(traffic_);
+  if (cellular_bytes_ > 0) {
+    context_.history.record_event(CellularTrafficEvent{traffic_.time, robot_, traffic_.duration,
+                                                       std::exchange(cellular_bytes_, 0)});
+  }
   motion_monitor_.flush_tracking(traffic_.time, now, robot_, context_.history);
   traffic_ = {.time = now, .robot = robot_};
   if (now >= next_motion_flush_time_) {

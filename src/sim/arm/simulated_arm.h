@@ -12,13 +12,17 @@
 #include "sim/arm/video_model.h"
 #include "sim/arm/work_cell.h"
 #include "sim/history/tick_recorder.h"
+#include "sim/scenario/radio.h"
 #include "sim/scenario/scenario.h"
 
 namespace fleetbrain::sim {
 
 // The network and the disk of one arm. No function may call back into the arm.
-class ArmEnvironment : public DatagramSink {
+class ArmEnvironment {
  public:
+  virtual ~ArmEnvironment() = default;
+  // As DatagramSink::send_datagram.
+  virtual void send_datagram(Radio radio, const Endpoint& destination, std::string_view packet) = 0;
   // As RobotEnvironment::write_journal. Answer with SimulatedArm::handle_journal_completion, unless
   // the arm has lost power since.
   virtual void write_journal(JournalWriteMode mode, std::string_view bytes) = 0;
@@ -75,7 +79,7 @@ class SimulatedArm final : private RobotEnvironment {
 
   // Each of these can change get_next_deadline().
   void handle_datagram(Duration now, const Endpoint& source, std::string_view packet,
-                       bool is_injected = false);
+                       Radio radio = Radio::kWifi, bool is_injected = false);
   void handle_timeout(Duration now);
   void handle_journal_completion(Duration now, bool is_synced);
   // Duration::max() if there is none.
@@ -85,7 +89,10 @@ class SimulatedArm final : private RobotEnvironment {
   void set_fault(const Fault* fault) { fault_ = fault; }
 
   // Call it for each packet that a brain sends to this arm, whether or not the link delivers it.
-  void count_downlink_bytes(std::size_t size) { traffic_.downlink_bytes += size; }
+  void count_downlink_bytes(Radio radio, std::size_t size) {
+    traffic_.downlink_bytes += size;
+    cellular_bytes_ += radio == Radio::kCellular ? size : 0;
+  }
 
   [[nodiscard]] bool is_under_cloud_control() const { return sequence_.value != 0; }
   [[nodiscard]] PickState get_pick_state() const { return pick_state_; }
@@ -99,6 +106,9 @@ class SimulatedArm final : private RobotEnvironment {
   [[nodiscard]] const WorkCell& get_cell() const { return cell_; }
 
  private:
+  void select_interface(std::size_t interface_index) override {
+    radio_ = static_cast<Radio>(interface_index);
+  }
   void send_datagram(const Endpoint& destination, std::string_view packet) override;
   void write_journal(JournalWriteMode mode, std::string_view bytes) override;
   bool prepare_observation(RobotTime /*now*/, const UpcomingRequest& request) override {
@@ -143,6 +153,8 @@ class SimulatedArm final : private RobotEnvironment {
   std::string active_task_id_;  // Of the newest ActivityEvent.
   TickRecorder tick_recorder_;
   TrafficEvent traffic_;
+  std::uint64_t cellular_bytes_ = 0;  // Of traffic_.
+  Radio radio_ = Radio::kWifi;
   MotionMonitor motion_monitor_;
   std::unique_ptr<StateMonitor> state_monitor_;  // Only with policy.state_bytes.
   Random random_;

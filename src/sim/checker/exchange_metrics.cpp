@@ -59,7 +59,7 @@ void measure_bystander(const RobotHistory& robot, Totals& totals) {
     const Interval before{applied.interval.start - kBystanderTimeBefore, applied.interval.start};
     const Interval after{applied.interval.end, applied.interval.end + kBystanderTimeAfter};
     if (applied.fault->kind == FaultKind::kApOutage &&
-        !robot.outages.overlaps_with({before.start, after.end})) {
+        !robot.wifi_outages.overlaps_with({before.start, after.end})) {
       add_latencies(robot, before, totals.bystanders[index].before);
       add_latencies(robot, after, totals.bystanders[index].after);
     }
@@ -77,13 +77,20 @@ void count_fenced_chunks(const RobotHistory& robot, Totals& totals) {
 }
 
 void count_traffic(const RobotHistory& robot, Totals& totals) {
-  for (const TrafficEvent& event : robot.events.traffic) {
+  const auto add_bytes = [&](const auto& event, std::uint64_t byte_count,
+                             std::uint64_t Counters::*counter) {
     const Interval interval{event.time, event.time + std::max(event.duration, Duration{1})};
     const Interval measured = interval.intersect_with(robot.context.measured);
     const double fraction = to_seconds(measured.get_length()) / to_seconds(interval.get_length());
-    Counters& counters = totals.get_bin(measured.start).counters;
-    counters.uplink_bytes += std::llround(fraction * static_cast<double>(event.uplink_bytes));
-    counters.downlink_bytes += std::llround(fraction * static_cast<double>(event.downlink_bytes));
+    totals.get_bin(measured.start).counters.*counter +=
+        std::llround(fraction * static_cast<double>(byte_count));
+  };
+  for (const TrafficEvent& event : robot.events.traffic) {
+    add_bytes(event, event.uplink_bytes, &Counters::uplink_bytes);
+    add_bytes(event, event.downlink_bytes, &Counters::downlink_bytes);
+  }
+  for (const CellularTrafficEvent& event : robot.events.cellular_traffic) {
+    add_bytes(event, event.bytes, &Counters::cellular_bytes);
   }
 }
 

@@ -29,7 +29,7 @@ IntervalSet list_disturbed_times(const RobotHistory& robot, const AppliedFault& 
           {applied.interval.start, end + get_worker_outage(scenario, fault) + kRecoveryLimit});
     }
   }
-  for (const Interval& gap : robot.link_gaps) {
+  for (const Interval& gap : robot.wifi_gaps) {
     times.add_interval({gap.start, gap.end + kRecoveryLimit});
   }
   for (const Boot& boot : robot.boots) {

@@ -26,7 +26,8 @@ double get_min_idle_rate_hz(const RunContext& context, const ControlSettings& co
       std::min(control.min_rate_hz, 2 / to_seconds(control.horizon)));
 }
 
-// Includes a margin: a tenth in a queue, and the collisions with contention.
+}  // namespace
+
 double get_exchange_airtime_us(const WifiSettings& wifi, std::uint32_t mcs,
                                std::uint32_t observation_bytes) {
   const double byte_count = kExchangeSizeFactor * observation_bytes + kExchangeOverheadBytes;
@@ -38,8 +39,6 @@ double get_exchange_airtime_us(const WifiSettings& wifi, std::uint32_t mcs,
   return kSpareFactor *
          (8 * byte_count / wifi.access_point_mbit_s + packet_count * wifi.packet_overhead_us);
 }
-
-}  // namespace
 
 MinimumDemand::MinimumDemand(const RunContext& context)
     : context_(context), home_zones_(list_zones(*context.scenario).size()) {

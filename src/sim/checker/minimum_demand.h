@@ -8,6 +8,11 @@
 
 namespace fleetbrain::sim {
 
+// Of a request and its chunk. It includes a margin: a tenth in a queue, and the collisions with
+// contention.
+double get_exchange_airtime_us(const WifiSettings& wifi, std::uint32_t mcs,
+                               std::uint32_t observation_bytes);
+
 // The capacity and the airtime that carry every arm at its minimum rate and size. It uses the
 // recorded activity, and no figure that the product derives.
 class MinimumDemand {

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "sim/checker/bad_input_model.h"
+#include "sim/checker/cellular_model.h"
 #include "sim/checker/grant_model.h"
 #include "sim/checker/robot_checks.h"
 #include "sim/scenario/turnaround.h"
@@ -51,6 +52,14 @@ class RecoveryCheck {
     link_faults_ = robot.degraded_times;
     for (const Interval& gap : robot.link_gaps) {
       link_faults_.add_interval(gap);
+    }
+    // With another path that works, the recovery starts together with the gap.
+    const bool has_other_path = can_cellular_carry_site(robot.context, robot.identity.site);
+    for (const Interval& gap : robot.wifi_gaps) {
+      link_faults_.add_interval({gap.start, has_other_path ? gap.start + 1ns : gap.end});
+    }
+    for (const Interval& outage : list_cellular_outages(robot.context, robot.identity.site)) {
+      link_faults_.add_interval({outage.start, outage.start + 1ns});
     }
     for (const Interval& interval : robot.bad_input_times) {
       link_faults_.add_interval(interval);

@@ -102,6 +102,8 @@ void set_exchange_metrics(const Counters& sum, const Totals& totals, ReportMetri
   metrics.fenced_chunk_count = sum.fenced_chunks;
   metrics.uplink_bytes_per_robot_s = get_ratio(sum.uplink_bytes, to_robot_seconds(sum.ticks));
   metrics.downlink_bytes_per_robot_s = get_ratio(sum.downlink_bytes, to_robot_seconds(sum.ticks));
+  metrics.cellular_bytes_fraction =
+      get_ratio(sum.cellular_bytes, sum.uplink_bytes + sum.downlink_bytes);
   for (const auto& [before, after] : totals.bystanders) {
     metrics.bystander_p99_ratio =
         std::max(metrics.bystander_p99_ratio,

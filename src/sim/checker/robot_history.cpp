@@ -3,6 +3,7 @@
 #include <tuple>
 
 #include "sim/checker/bad_input_model.h"
+#include "sim/checker/cellular_model.h"
 
 namespace fleetbrain::sim {
 namespace {
@@ -12,7 +13,7 @@ auto tie_vectors(RobotEvents& events) {
                   events.replies, events.chunk_replays, events.grants, events.scene_changes,
                   events.roaming_gaps, events.traffic, events.motion, events.tracking,
                   events.chunk_timings, events.trace_reads, events.takeovers, events.frames,
-                  events.pictures);
+                  events.pictures, events.cellular_traffic);
 }
 
 template <typename T>
@@ -149,15 +150,27 @@ Duration RobotHistory::get_quarantine_end(const AppliedFault& bad_input) const {
 }
 
 void RobotHistory::index_link_faults() {
+  const std::vector<Interval> cellular_outages = list_cellular_outages(context, identity.site);
+  const auto add_wifi_gap = [&](const Interval& gap, bool is_outage) {
+    wifi_gaps.push_back(gap);
+    for (const Interval& cellular_outage : cellular_outages) {
+      if (gap.start < cellular_outage.end && cellular_outage.start <= gap.end) {
+        link_gaps.push_back(gap.intersect_with(cellular_outage));
+        if (is_outage) {
+          outages.add_interval(link_gaps.back());
+        }
+      }
+    }
+  };
   for (const RoamingGapEvent& gap : events.roaming_gaps) {
-    link_gaps.push_back({gap.time, gap.time + gap.duration});
+    add_wifi_gap({gap.time, gap.time + gap.duration}, /*is_outage=*/false);
   }
   for (const AppliedFault& applied : context.faults) {
     const FaultKind kind = applied.fault->kind;
     const bool is_link_fault = applied.includes_access_point(identity.site, identity.access_point);
     if (is_link_fault && kind == FaultKind::kApOutage) {
-      link_gaps.push_back(applied.interval);
-      outages.add_interval(applied.interval);
+      add_wifi_gap(applied.interval, /*is_outage=*/true);
+      wifi_outages.add_interval(applied.interval);
     } else if (kind == FaultKind::kBadInput && applied.includes_robot(robot)) {
       bad_input_times.push_back({applied.interval.start, get_quarantine_end(applied)});
     } else if (kind == FaultKind::kBadTasks && applied.fault->defect == TaskDefect::kRefused &&

@@ -28,6 +28,7 @@ struct RobotEvents {
   std::vector<SceneChangeEvent> scene_changes;
   std::vector<RoamingGapEvent> roaming_gaps;
   std::vector<TrafficEvent> traffic;
+  std::vector<CellularTrafficEvent> cellular_traffic;
   std::vector<MotionEvent> motion;
   std::vector<TrackingEvent> tracking;
 
@@ -108,8 +109,11 @@ class RobotHistory {
   PowerOnEvent identity;
   std::vector<Exchange> exchanges;  // In sequence order.
   std::vector<Boot> boots;
-  std::vector<Interval> link_gaps;  // Outages and roaming gaps, not merged.
-  IntervalSet outages;
+  // The times without any path, not merged: outages and roaming gaps that no cellular path bridges.
+  std::vector<Interval> link_gaps;
+  IntervalSet outages;  // The same without roaming gaps.
+  IntervalSet wifi_outages;
+  std::vector<Interval> wifi_gaps;        // All outages and roaming gaps of Wi-Fi.
   std::vector<Interval> bad_input_times;  // Each until get_quarantine_end.
   IntervalSet degraded_times;             // wifi_degrade and robot_pause.
   IntervalSet stalled_times;              // Skipped and late ticks.

@@ -39,6 +39,7 @@ struct Counters {
   std::uint64_t go_locals = 0;
   std::uint64_t uplink_bytes = 0;
   std::uint64_t downlink_bytes = 0;
+  std::uint64_t cellular_bytes = 0;
   std::uint64_t picks = 0;
 
   Counters& operator+=(const Counters& other);
@@ -48,7 +49,8 @@ BOOST_DESCRIBE_STRUCT(Counters, (),
                        outage_ticks, quarantined_ticks, moving_ticks, off_plan_ticks, mode_switches,
                        chunks_run, chunks_run_in_outage, held_chunks_run, home_chunks_run,
                        adoptions, requests, unanswered_requests, arrived_chunks, late_chunks,
-                       fenced_chunks, go_locals, uplink_bytes, downlink_bytes, picks))
+                       fenced_chunks, go_locals, uplink_bytes, downlink_bytes, cellular_bytes,
+                       picks))
 
 // Over the whole run.
 struct FleetCounters {

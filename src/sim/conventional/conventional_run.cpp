@@ -208,7 +208,9 @@ class Cluster {
 
 Result<> run_conventional(const Scenario& scenario, const ConventionalSettings& settings,
                           HistorySink& history) {
-  RETURN_IF_ERROR(check_product_features(scenario));
+  if (scenario.cellular) {
+    return Error{"[cellular] cannot run: the conventional design has one network path"};
+  }
   if (!scenario.zones.empty() || !scenario.pools.empty() || !scenario.rollouts.empty()) {
     return Error{"the conventional design does not model [[zones]], [[pools]] or [[rollouts]]"};
   }

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "sim/fuzz/bad_inputs.h"
+#include "sim/fuzz/cellular_stage.h"
 #include "sim/fuzz/contention_stage.h"
 #include "sim/fuzz/decoding_stage.h"
 #include "sim/fuzz/host_stall_stage.h"
@@ -200,7 +201,7 @@ constexpr std::array kStages = {
     &draw_retention,     &draw_zones,       &draw_link_limits,
     &draw_decoding,      &draw_video,       &draw_pool,
     &draw_policy_state,  &draw_host_stalls, &draw_rollouts,
-    &draw_takeovers,
+    &draw_takeovers,     &draw_cellular,
 };
 
 }  // namespace

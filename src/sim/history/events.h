@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "fleetbrain/time.h"
+#include "sim/history/cellular_events.h"
 #include "sim/history/rollout_events.h"
 #include "sim/history/takeover_events.h"
 #include "sim/history/timing_events.h"
@@ -472,15 +473,14 @@ concept SiteEvent = requires(T event) {
     !std::is_same_v<T, RolloutEvent>;
 
 // An alternative's index is its type code in the file, so new ones go last.
-using Event =
-    std::variant<PowerOnEvent, PowerOffEvent, TickRunEvent, RequestEvent, ReplyEvent, GrantEvent,
-                 SceneChangeEvent, RoamingGapEvent, TrafficEvent, MotionEvent, PickEvent,
-                 SubmitEvent, TaskReadEvent, FeedPageEvent, PhaseEvent, ReplicasEvent,
-                 FaultStartEvent, FaultEndEvent, BrainUsageEvent, ViolationEvent, RunErrorEvent,
-                 ResolveEvent, LedgerResetEvent, ActivityEvent, RealTimeEvent, ChunkReplayEvent,
-                 WorkerFailureEvent, TrackingEvent, ReplicaOutdatedEvent, ResumeEvent,
-                 EventPageEvent, PurgeEvent, IdReuseEvent, AlarmEvent, FinalPickEvent,
-                 BrainStartEvent, BrainTerminationEvent, BrainExitEvent, ChunkTimingEvent,
-                 FrameEvent, PictureEvent, TraceReadEvent, RolloutEvent, TakeoverEvent>;
+using Event = std::variant<
+    PowerOnEvent, PowerOffEvent, TickRunEvent, RequestEvent, ReplyEvent, GrantEvent,
+    SceneChangeEvent, RoamingGapEvent, TrafficEvent, MotionEvent, PickEvent, SubmitEvent,
+    TaskReadEvent, FeedPageEvent, PhaseEvent, ReplicasEvent, FaultStartEvent, FaultEndEvent,
+    BrainUsageEvent, ViolationEvent, RunErrorEvent, ResolveEvent, LedgerResetEvent, ActivityEvent,
+    RealTimeEvent, ChunkReplayEvent, WorkerFailureEvent, TrackingEvent, ReplicaOutdatedEvent,
+    ResumeEvent, EventPageEvent, PurgeEvent, IdReuseEvent, AlarmEvent, FinalPickEvent,
+    BrainStartEvent, BrainTerminationEvent, BrainExitEvent, ChunkTimingEvent, FrameEvent,
+    PictureEvent, TraceReadEvent, RolloutEvent, TakeoverEvent, CellularTrafficEvent>;
 
 }  // namespace fleetbrain::sim

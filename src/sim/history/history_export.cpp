@@ -54,7 +54,8 @@ constexpr auto kTypeNames = std::to_array<std::string_view>({"power_on",
                                                              "picture",
                                                              "trace_read",
                                                              "rollout",
-                                                             "takeover"});
+                                                             "takeover",
+                                                             "cellular_traffic"});
 static_assert(kTypeNames.size() == std::variant_size_v<Event>);
 
 // Writes kFailedGrasp as "failed_grasp".

@@ -28,14 +28,17 @@ Result<> ArmNetwork::add_arm(std::uint32_t robot, const RobotLocation& location,
                              const RobotIdentity& identity) {
   const SocketAddress address =
       to_socket_address(get_client_endpoint(brain_endpoints_.begin()->second));
-  FileDescriptor descriptor(
-      socket(address.storage.ss_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  epoll_event event{.events = EPOLLIN, .data = {.u64 = arms_.size()}};
-  if (!descriptor || bind(descriptor.get(), address.get_pointer(), address.size) != 0 ||
-      epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor.get(), &event) != 0) {
-    return make_system_error("cannot open the UDP socket of robot=" + std::to_string(robot));
+  for (std::size_t radio_index = 0; radio_index < radio_count_; ++radio_index) {
+    FileDescriptor descriptor(
+        socket(address.storage.ss_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+    epoll_event event{.events = EPOLLIN, .data = {.u64 = sockets_.size()}};
+    if (!descriptor || bind(descriptor.get(), address.get_pointer(), address.size) != 0 ||
+        epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor.get(), &event) != 0) {
+      return make_system_error("cannot open the UDP socket of robot=" + std::to_string(robot));
+    }
+    sockets_.push_back({SendQueue(descriptor.get()), std::move(descriptor)});
   }
-  arms_.push_back({SendQueue(descriptor.get()), std::move(descriptor), robot, location, identity});
+  arms_.push_back({robot, location, identity});
   return {};
 }
 
@@ -45,9 +48,9 @@ void ArmNetwork::start_links(Duration now) {
   }
 }
 
-void ArmNetwork::send_packet(Duration now, std::size_t arm_index, const Endpoint& destination,
-                             std::string_view packet) {
-  enter_link(now, 0ns, arm_index, LinkDirection::kUplink, destination, packet);
+void ArmNetwork::send_packet(Duration now, std::size_t arm_index, Radio radio,
+                             const Endpoint& destination, std::string_view packet) {
+  enter_link(now, 0ns, arm_index, radio, LinkDirection::kUplink, destination, packet);
 }
 
 void ArmNetwork::receive_packets(const std::function<Duration()>& get_time, Duration age) {
@@ -63,25 +66,25 @@ void ArmNetwork::receive_packets(const std::function<Duration()>& get_time, Dura
       return;
     }
     for (const epoll_event& event : std::span(events).first(event_count)) {
-      const std::size_t arm_index = event.data.u64;
+      const std::size_t index = event.data.u64;
       SocketAddress source;
-      const ssize_t size = recvfrom(arms_[arm_index].socket.get(), buffer.data(), buffer.size(), 0,
-                                    source.get_pointer(), &source.size);
+      const ssize_t size = recvfrom(sockets_[index].descriptor.get(), buffer.data(), buffer.size(),
+                                    0, source.get_pointer(), &source.size);
       if (size > 0) {
-        enter_link(get_time(), age, arm_index, LinkDirection::kDownlink,
-                   to_endpoint(*source.get_pointer()),
+        enter_link(get_time(), age, index / radio_count_, static_cast<Radio>(index % radio_count_),
+                   LinkDirection::kDownlink, to_endpoint(*source.get_pointer()),
                    {buffer.data(), static_cast<std::size_t>(size)});
       }
     }
   }
 }
 
-void ArmNetwork::enter_link(Duration now, Duration age, std::size_t arm_index,
+void ArmNetwork::enter_link(Duration now, Duration age, std::size_t arm_index, Radio radio,
                             LinkDirection direction, const Endpoint& brain_endpoint,
                             std::string_view packet) {
   now_ = std::max(now_, now);
   if (direction == LinkDirection::kDownlink) {
-    receiver_.count_packet(arm_index, packet.size());
+    receiver_.count_packet(arm_index, radio, packet.size());
   }
   // A brain that was added to a running cluster is unknown, and is in no partition.
   const auto entry = brains_by_endpoint_.find(brain_endpoint);
@@ -90,11 +93,14 @@ void ArmNetwork::enter_link(Duration now, Duration age, std::size_t arm_index,
                                   : std::numeric_limits<std::uint32_t>::max();
   emulator_.transmit_packet(
       now_, arm_index, direction, brain, packet.size(),
-      bind_packet(std::string(packet), [=, this](Duration time, std::string bytes) {
-        delayed_packets_.push_back(
-            {time - age, arm_index, direction, brain_endpoint, std::move(bytes)});
-        std::ranges::push_heap(delayed_packets_, std::greater(), &DelayedPacket::due_time);
-      }));
+      bind_packet(std::string(packet),
+                  [=, this](Duration time, std::string bytes) {
+                    delayed_packets_.push_back({time - age, arm_index, radio, direction,
+                                                brain_endpoint, std::move(bytes)});
+                    std::ranges::push_heap(delayed_packets_, std::greater(),
+                                           &DelayedPacket::due_time);
+                  }),
+      radio);
 }
 
 void ArmNetwork::release_packets(Duration time) {
@@ -105,26 +111,27 @@ void ArmNetwork::release_packets(Duration time) {
     if (packet.direction == LinkDirection::kUplink) {
       write_packet(packet);
     } else {
-      receiver_.deliver_packet(packet.arm_index, packet.brain_endpoint, packet.bytes);
+      receiver_.deliver_packet(packet.arm_index, packet.radio, packet.brain_endpoint, packet.bytes);
     }
   }
-  std::erase_if(sending_arms_, [this](std::size_t arm_index) {
-    Arm& arm = arms_[arm_index];
-    arm.output.flush_packets();
-    arm.is_sending = arm.output.is_blocked();
-    return !arm.is_sending;
+  std::erase_if(sending_sockets_, [this](std::size_t index) {
+    Socket& socket = sockets_[index];
+    socket.output.flush_packets();
+    socket.is_sending = socket.output.is_blocked();
+    return !socket.is_sending;
   });
 }
 
 void ArmNetwork::write_packet(const DelayedPacket& packet) {
-  Arm& arm = arms_[packet.arm_index];
-  arm.output.push_packet(packet.brain_endpoint, packet.bytes);
-  if (!std::exchange(arm.is_sending, true)) {
-    sending_arms_.push_back(packet.arm_index);
+  const std::size_t index =
+      packet.arm_index * radio_count_ + static_cast<std::size_t>(packet.radio);
+  sockets_[index].output.push_packet(packet.brain_endpoint, packet.bytes);
+  if (!std::exchange(sockets_[index].is_sending, true)) {
+    sending_sockets_.push_back(index);
   }
-  for (auto& [fault_index, zombie] : arm.zombies) {
+  for (auto& [fault_index, zombie] : arms_[packet.arm_index].zombies) {
     if (const auto reply = zombie.forge_reply(packet.due_time, packet.bytes)) {
-      enter_link(now_, 0ns, packet.arm_index, LinkDirection::kDownlink,
+      enter_link(now_, 0ns, packet.arm_index, packet.radio, LinkDirection::kDownlink,
                  brain_endpoints_.at(zombie.get_brain_id().value), *reply);
     }
   }

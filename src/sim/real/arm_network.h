@@ -12,16 +12,16 @@
 
 namespace fleetbrain::sim {
 
-// The UDP sockets of one robot host's arms, one each, with the link emulator between every arm and
-// its socket. Not thread-safe.
+// The UDP sockets of one robot host's arms, one for each radio, with the link emulator between
+// every arm and its sockets. Not thread-safe.
 class ArmNetwork {
  public:
   class Receiver {
    public:
     virtual ~Receiver() = default;
     // Sees each packet for the arm, before the link can drop it.
-    virtual void count_packet(std::size_t arm_index, std::size_t size) = 0;
-    virtual void deliver_packet(std::size_t arm_index, const Endpoint& source,
+    virtual void count_packet(std::size_t arm_index, Radio radio, std::size_t size) = 0;
+    virtual void deliver_packet(std::size_t arm_index, Radio radio, const Endpoint& source,
                                 std::string_view packet) = 0;
   };
 
@@ -35,7 +35,7 @@ class ArmNetwork {
   // Call it once, after the last add_arm. Roaming gaps begin at `now`.
   void start_links(Duration now);
 
-  void send_packet(Duration now, std::size_t arm_index, const Endpoint& destination,
+  void send_packet(Duration now, std::size_t arm_index, Radio radio, const Endpoint& destination,
                    std::string_view packet);
   // Advances the links and reads the sockets. Each packet counts as having arrived `age` before it
   // is read, so a stall of this process never shortens its delay.
@@ -49,26 +49,29 @@ class ArmNetwork {
   void flush_history(Duration now) { emulator_.flush_history(now); }
 
  private:
-  struct Arm {
+  struct Socket {
     SendQueue output;
-    FileDescriptor socket;
+    FileDescriptor descriptor;
+    bool is_sending = false;
+  };
+  struct Arm {
     std::uint32_t robot;
     RobotLocation location;
     RobotIdentity identity;
     std::multimap<std::uint32_t, Zombie> zombies;  // By fault index.
-    bool is_sending = false;
   };
   struct DelayedPacket {
     Duration due_time;
     std::size_t arm_index;
+    Radio radio;
     LinkDirection direction;
     Endpoint brain_endpoint;
     std::string bytes;
   };
 
   // `age` is the part of the packet's delay that has already elapsed.
-  void enter_link(Duration now, Duration age, std::size_t arm_index, LinkDirection direction,
-                  const Endpoint& brain_endpoint, std::string_view packet);
+  void enter_link(Duration now, Duration age, std::size_t arm_index, Radio radio,
+                  LinkDirection direction, const Endpoint& brain_endpoint, std::string_view packet);
   void write_packet(const DelayedPacket& packet);
 
   const Scenario& scenario_;
@@ -79,7 +82,9 @@ class ArmNetwork {
   FileDescriptor epoll_;
   std::map<Endpoint, std::uint32_t> brains_by_endpoint_;
   std::vector<Arm> arms_;
-  std::vector<std::size_t> sending_arms_;       // The indices of the arms with queued output.
+  std::size_t radio_count_ = scenario_.cellular ? 2 : 1;
+  std::vector<Socket> sockets_;                 // By arm, and then by radio.
+  std::vector<std::size_t> sending_sockets_;    // The indices of those with queued output.
   std::vector<DelayedPacket> delayed_packets_;  // A heap with the earliest due_time on top.
   Duration now_{};                              // Of the last packet that entered a link.
 };

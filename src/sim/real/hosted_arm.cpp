@@ -59,8 +59,8 @@ void HostedArm::run_tick(Duration scheduled_time) {
   }
 }
 
-void HostedArm::handle_datagram(const Endpoint& source, std::string_view packet) {
-  arm_.handle_datagram(read_time(), source, packet);
+void HostedArm::handle_datagram(Radio radio, const Endpoint& source, std::string_view packet) {
+  arm_.handle_datagram(read_time(), source, packet, radio);
   update_deadline();
 }
 
@@ -88,8 +88,8 @@ void HostedArm::observe_assignment(const std::string& task_id) {
   }
 }
 
-void HostedArm::send_datagram(const Endpoint& destination, std::string_view packet) {
-  context_.network.send_packet(now_, arm_index_, destination, packet);
+void HostedArm::send_datagram(Radio radio, const Endpoint& destination, std::string_view packet) {
+  context_.network.send_packet(now_, arm_index_, radio, destination, packet);
 }
 
 void HostedArm::write_journal(JournalWriteMode mode, std::string_view bytes) {

@@ -39,7 +39,7 @@ class HostedArm final : private ArmEnvironment {
   void save_stale_disk();
 
   void run_tick(Duration scheduled_time);
-  void handle_datagram(const Endpoint& source, std::string_view packet);
+  void handle_datagram(Radio radio, const Endpoint& source, std::string_view packet);
   void handle_timeout();
   void handle_journal_completion(bool is_synced);
   [[nodiscard]] Duration get_next_deadline() const { return deadline_; }
@@ -49,7 +49,7 @@ class HostedArm final : private ArmEnvironment {
 
  private:
   void observe_assignment(const std::string& task_id) override;
-  void send_datagram(const Endpoint& destination, std::string_view packet) override;
+  void send_datagram(Radio radio, const Endpoint& destination, std::string_view packet) override;
   void write_journal(JournalWriteMode mode, std::string_view bytes) override;
   void power_on();
   void update_deadline();

@@ -108,7 +108,6 @@ Result<> run_machine(const Scenario& scenario, const Deployment& deployment,
 }  // namespace
 
 Result<> run_real(const Scenario& scenario, const RealOptions& options) {
-  RETURN_IF_ERROR(check_product_features(scenario));
   RETURN_IF_ERROR(validate_faults(scenario, options));
   raise_open_file_limit();
   const Result<Deployment> deployment = prepare_deployment(scenario, options);

@@ -222,13 +222,13 @@ class RobotHost final : private ArmNetwork::Receiver {
     return indices;
   }
 
-  void count_packet(std::size_t arm_index, std::size_t size) override {
-    arms_[arm_index].get_arm().count_downlink_bytes(size);
+  void count_packet(std::size_t arm_index, Radio radio, std::size_t size) override {
+    arms_[arm_index].get_arm().count_downlink_bytes(radio, size);
   }
 
-  void deliver_packet(std::size_t arm_index, const Endpoint& source,
+  void deliver_packet(std::size_t arm_index, Radio radio, const Endpoint& source,
                       std::string_view packet) override {
-    arms_[arm_index].handle_datagram(source, packet);
+    arms_[arm_index].handle_datagram(radio, source, packet);
   }
 
   const Scenario& scenario_;

@@ -56,7 +56,7 @@ struct ZoneMetrics {
   double worst_site_pick_rate_fraction = 0;
   double mean_brain_count = 0;
   double mean_worker_count = 0;
-  double cellular_bytes_fraction = 0;  // No scenario that can run has a cellular path.
+  double cellular_bytes_fraction = 0;
 };
 BOOST_DESCRIBE_STRUCT(ZoneMetrics, (),
                       (worst_site_pick_rate_fraction, mean_brain_count, mean_worker_count,

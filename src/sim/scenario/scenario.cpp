@@ -37,13 +37,6 @@ std::uint32_t get_range_index(std::uint32_t index, std::uint32_t count, std::uin
   return static_cast<std::uint32_t>(std::uint64_t{index} * range_count / count);
 }
 
-Result<> check_product_features(const Scenario& scenario) {
-  if (scenario.cellular) {
-    return Error{"[cellular] cannot run: in this version a robot has only one network path"};
-  }
-  return {};
-}
-
 double get_brain_capacity_hz(const Scenario& scenario, std::uint32_t zone) {
   const PolicySettings& policy = scenario.policy;
   const VirtualSettings& settings = scenario.virtual_time;

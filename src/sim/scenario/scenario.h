@@ -138,6 +138,7 @@ struct CellularSettings {
   Duration jitter = 8ms;
   double loss = 0.005;
   double site_mbit_s = 200;
+  double budget_mb_per_day = 0;  // Of each robot; 0 for no limit.
 };
 
 struct TaskSettings {
@@ -225,6 +226,7 @@ enum class FaultKind : std::uint8_t {
   kBrainPreempt,
   kZoneStockout,
   kLoadChange,
+  kCellularOutage,
   // The remaining kinds need virtual time.
   kDiskSlow,         // target, factor, duration: multiplies the sync time.
   kDiskFull,         // target, duration: writes fail.
@@ -347,9 +349,6 @@ std::uint32_t get_range_index(std::uint32_t index, std::uint32_t count, std::uin
 
 // Chunks per second of one of the zone's brains at its most efficient batch size.
 double get_brain_capacity_hz(const Scenario& scenario, std::uint32_t zone = 0);
-
-// Fails if the scenario uses a feature that the product lacks.
-Result<> check_product_features(const Scenario& scenario);
 
 // Returns Scenario::wifi, then the settings of each wifi_degrade fault.
 std::vector<const WifiSettings*> list_wifi_settings(const Scenario& scenario);

@@ -16,14 +16,14 @@ inline constexpr double kMaxRobotCount = 1'000'000;
 
 // In the order of the enumerators.
 inline const std::vector<std::string_view> kFaultNames = {
-    "ap_outage",     "wifi_degrade",    "brain_pause",      "brain_kill",     "brain_slow",
-    "brain_zombie",  "brain_drain",     "partition",        "clock_jump",     "robot_restart",
-    "robot_join",    "task_burst",      "bad_input",        "bad_tasks",      "gripper_failure",
-    "wan_outage",    "wan_degrade",     "brain_join",       "brain_preempt",  "zone_stockout",
-    "load_change",   "disk_slow",       "disk_full",        "brain_clone",    "robot_clone",
-    "config_change", "member_change",   "ledger_backup",    "ledger_restore", "replica_restore",
-    "member_loss",   "forced_recovery", "ledger_reinstate", "ledger_archive", "id_reuse",
-    "robot_revoke",  "task_cancel",     "robot_pause",      "robot_takeover"};
+    "ap_outage",       "wifi_degrade",    "brain_pause",     "brain_kill",       "brain_slow",
+    "brain_zombie",    "brain_drain",     "partition",       "clock_jump",       "robot_restart",
+    "robot_join",      "task_burst",      "bad_input",       "bad_tasks",        "gripper_failure",
+    "wan_outage",      "wan_degrade",     "brain_join",      "brain_preempt",    "zone_stockout",
+    "load_change",     "cellular_outage", "disk_slow",       "disk_full",        "brain_clone",
+    "robot_clone",     "config_change",   "member_change",   "ledger_backup",    "ledger_restore",
+    "replica_restore", "member_loss",     "forced_recovery", "ledger_reinstate", "ledger_archive",
+    "id_reuse",        "robot_revoke",    "task_cancel",     "robot_pause",      "robot_takeover"};
 inline const std::vector<std::string_view> kDiskNames = {"keep", "empty", "stale", "corrupt"};
 inline const std::vector<std::string_view> kPeerNames = {"brains", "robots", "all"};
 inline const std::vector<std::string_view> kCodecNames = {"jpeg", "video"};
@@ -99,6 +99,7 @@ void visit_keys(Keys& keys, CellularSettings& cellular) {
   keys.visit_number("jitter_ms", cellular.jitter, 0, 10'000);
   keys.visit_number("loss", cellular.loss, 0, 1);
   keys.visit_number("site_mbit_s", cellular.site_mbit_s, 0, 1e6);
+  keys.visit_number("budget_mb_per_day", cellular.budget_mb_per_day, 0, 1e9);
 }
 
 template <typename Keys>
@@ -228,7 +229,7 @@ inline bool has_site_key(const Fault& fault) {
   using enum FaultKind;
   return is_kind(fault, kApOutage, kWifiDegrade, kBadInput, kBadTasks, kGripperFailure,
                  kRobotRestart, kRobotJoin, kTaskBurst, kRobotClone, kRobotPause, kRobotRevoke,
-                 kRobotTakeover, kTaskCancel) ||
+                 kRobotTakeover, kTaskCancel, kCellularOutage) ||
          is_ledger_procedure(fault);
 }
 
@@ -244,7 +245,7 @@ inline bool has_count_key(const Fault& fault) {
   using enum FaultKind;
   return has_site_key(fault) &&
          !is_kind(fault, kApOutage, kWifiDegrade, kLedgerBackup, kLedgerRestore, kReplicaRestore,
-                  kLedgerReinstate, kLedgerArchive, kRobotRevoke, kRobotTakeover);
+                  kLedgerReinstate, kLedgerArchive, kRobotRevoke, kRobotTakeover, kCellularOutage);
 }
 
 template <typename Keys>

@@ -327,6 +327,9 @@ void validate_fault(const TomlTable& table, const Scenario& scenario, const Faul
     table.report_error("count",
                        fmt::format("{} exceeds the brain count, {}", fault.count, brains.count));
   }
+  if (fault.kind == kCellularOutage && !scenario.cellular) {
+    table.report_error("kind", "cellular_outage needs the table [cellular]");
+  }
   if (is_kind(fault, kApOutage, kWifiDegrade) &&
       fault.access_point >= site_size.access_point_count) {
     table.report_error("access_point",

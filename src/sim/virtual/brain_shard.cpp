@@ -136,13 +136,14 @@ BrainStatus BrainShard::get_status(Duration now) const {
 
 void BrainShard::send_datagram(const Endpoint& destination, std::string_view packet) {
   Network& network = context_.network;
-  const std::uint32_t robot = get_endpoint_index(destination);
+  const std::uint32_t robot = get_endpoint_index(destination) & ~kCellularAddressBit;
+  const Radio radio = robot == get_endpoint_index(destination) ? Radio::kWifi : Radio::kCellular;
   if (robot < network.robot_addresses.size()) {
     const RobotAddress& address = network.robot_addresses[robot];
     network.robot_queues[address.shard].post_event(
         now_, {machine_, next_serial_++},
         {RobotEvent::Kind::kLinkEntry, address.arm_index, context_.network.get_brain(machine_),
-         std::string(packet)});
+         std::string(packet), /*is_injected=*/false, radio});
   }
 }
 

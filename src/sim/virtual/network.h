@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "proto/ledger.pb.h"
+#include "sim/scenario/radio.h"
 #include "sim/world/event_queue.h"
 #include "support/common/endpoint.h"
 #include "support/common/random.h"
@@ -46,6 +47,7 @@ struct RobotEvent {
   std::uint32_t subject = 0;    // The sending brain, or the boot that wrote the journal.
   std::string packet;
   bool is_injected = false;  // The datagram is a replay or a forgery.
+  Radio radio = Radio::kWifi;
 };
 
 class LedgerProcess;
@@ -108,6 +110,8 @@ struct Network {
 // A virtual address is 10.0.0.0 plus the index of a brain or a robot.
 inline constexpr std::uint16_t kBrainPort = 7400;
 inline constexpr std::uint16_t kRobotPort = 7500;
+// Added to the index of a robot for the address of its cellular interface.
+inline constexpr std::uint32_t kCellularAddressBit = 1U << 23;
 
 inline Endpoint make_virtual_endpoint(std::uint32_t index, std::uint16_t port) {
   return make_ipv4_endpoint(10U << 24 | index, port);

@@ -12,6 +12,10 @@ namespace {
 constexpr std::size_t kMaxDeferredEventCount = 256;  // The socket buffer of a paused robot.
 constexpr std::uint32_t kUnusedRobotAddress = (1U << 24) - 1;
 
+std::uint32_t get_robot_address(std::uint32_t robot, Radio radio) {
+  return radio == Radio::kCellular ? robot | kCellularAddressBit : robot;
+}
+
 }  // namespace
 
 struct RobotShard::Arm final : ArmEnvironment {
@@ -45,8 +49,8 @@ struct RobotShard::Arm final : ArmEnvironment {
     shard.queue_.push_event(shard.now_ + kCrashRestartDelay,
                             {RobotEvent::Kind::kRestart, index, boot_count});
   }
-  void send_datagram(const Endpoint& destination, std::string_view packet) override {
-    shard.transmit_uplink(*this, get_endpoint_index(destination), packet);
+  void send_datagram(Radio radio, const Endpoint& destination, std::string_view packet) override {
+    shard.transmit_uplink(*this, radio, get_endpoint_index(destination), packet);
   }
   void write_journal(JournalWriteMode mode, std::string_view bytes) override {
     shard.write_journal(*this, mode, bytes);
@@ -249,7 +253,7 @@ RobotShard::Arm& RobotShard::run_ticks(std::uint32_t arm_index, Duration end_tim
 
 void RobotShard::handle_event(RobotEvent event) {
   if (event.kind == RobotEvent::Kind::kLinkEntry) {
-    transmit_downlink(*arms_[event.arm_index], event.subject, std::move(event.packet));
+    transmit_downlink(*arms_[event.arm_index], event.radio, event.subject, std::move(event.packet));
     return;
   }
   if (event.kind == RobotEvent::Kind::kTimeout) {
@@ -264,7 +268,7 @@ void RobotShard::handle_event(RobotEvent event) {
     }
   } else if (is_datagram) {
     arm.simulated.handle_datagram(now_, make_virtual_endpoint(event.subject, kBrainPort),
-                                  event.packet, event.is_injected);
+                                  event.packet, event.radio, event.is_injected);
   } else if (event.kind == RobotEvent::Kind::kRestart) {
     if (event.subject == arm.boot_count && arm.is_restart_pending) {
       arm.start_boot();
@@ -324,31 +328,39 @@ void RobotShard::finish_journal_write(Arm& arm) {
   arm.simulated.handle_journal_completion(now_, !has_failed);
 }
 
-void RobotShard::transmit_uplink(Arm& arm, std::uint32_t brain, std::string_view packet) {
-  links_.transmit_packet(
-      now_, arm.index, LinkDirection::kUplink, brain, packet.size(),
-      bind_packet(std::string(packet), [this, &arm, brain](Duration time, std::string bytes) {
-        post_uplink(time, arm.identity.robot, brain, std::move(bytes), random_);
-      }));
+void RobotShard::transmit_uplink(Arm& arm, Radio radio, std::uint32_t brain,
+                                 std::string_view packet) {
+  links_.transmit_packet(now_, arm.index, LinkDirection::kUplink, brain, packet.size(),
+                         bind_packet(std::string(packet),
+                                     [this, &arm, brain, radio](Duration time, std::string bytes) {
+                                       post_uplink(time,
+                                                   get_robot_address(arm.identity.robot, radio),
+                                                   brain, std::move(bytes), random_);
+                                     }),
+                         radio);
   for (Arm::ActiveZombie& active : arm.zombies) {
     if (auto reply = active.zombie.forge_reply(now_, packet)) {
-      queue_.push_event(now_, {RobotEvent::Kind::kLinkEntry, arm.index,
-                               active.zombie.get_brain_id().value, *std::move(reply)});
+      queue_.push_event(
+          now_, {RobotEvent::Kind::kLinkEntry, arm.index, active.zombie.get_brain_id().value,
+                 *std::move(reply), /*is_injected=*/false, radio});
     }
   }
-  tamper_with_packet(arm, LinkDirection::kUplink, brain, packet);
+  tamper_with_packet(arm, radio, LinkDirection::kUplink, brain, packet);
 }
 
-void RobotShard::transmit_downlink(Arm& arm, std::uint32_t brain, std::string packet) {
-  arm.simulated.count_downlink_bytes(packet.size());
-  tamper_with_packet(arm, LinkDirection::kDownlink, brain, packet);
+void RobotShard::transmit_downlink(Arm& arm, Radio radio, std::uint32_t brain, std::string packet) {
+  arm.simulated.count_downlink_bytes(radio, packet.size());
+  tamper_with_packet(arm, radio, LinkDirection::kDownlink, brain, packet);
   const std::size_t byte_count = packet.size();
-  links_.transmit_packet(
-      now_, arm.index, LinkDirection::kDownlink, brain, byte_count,
-      bind_packet(std::move(packet), [this, &arm, brain](Duration time, std::string bytes) {
-        queue_.push_event(std::max(time, now_),
-                          {RobotEvent::Kind::kDatagram, arm.index, brain, std::move(bytes)});
-      }));
+  links_.transmit_packet(now_, arm.index, LinkDirection::kDownlink, brain, byte_count,
+                         bind_packet(std::move(packet),
+                                     [this, &arm, brain, radio](Duration time, std::string bytes) {
+                                       queue_.push_event(
+                                           std::max(time, now_),
+                                           {RobotEvent::Kind::kDatagram, arm.index, brain,
+                                            std::move(bytes), /*is_injected=*/false, radio});
+                                     }),
+                         radio);
 }
 
 void RobotShard::post_uplink(Duration time, std::uint32_t robot, std::uint32_t brain,
@@ -366,26 +378,27 @@ void RobotShard::post_uplink(Duration time, std::uint32_t robot, std::uint32_t b
   post_packet(machines[0], std::move(packet));
 }
 
-void RobotShard::tamper_with_packet(const Arm& arm, LinkDirection direction, std::uint32_t brain,
-                                    std::string_view packet) {
+void RobotShard::tamper_with_packet(const Arm& arm, Radio radio, LinkDirection direction,
+                                    std::uint32_t brain, std::string_view packet) {
   const VirtualSettings& settings = context_.scenario.virtual_time;
   if (auto replay = draw_replay(settings, packet, replay_random_)) {
     replay->delay += links_.get_path_delay(arm.index, brain);
-    inject_packet(arm, direction, brain, *std::move(replay), replay_random_);
+    inject_packet(arm, radio, direction, brain, *std::move(replay), replay_random_);
   }
   if (auto forgery = draw_forgery(settings, packet, forgery_random_)) {
-    inject_packet(arm, direction, brain, *std::move(forgery), forgery_random_);
+    inject_packet(arm, radio, direction, brain, *std::move(forgery), forgery_random_);
   }
 }
 
-void RobotShard::inject_packet(const Arm& arm, LinkDirection direction, std::uint32_t brain,
-                               TamperedPacket packet, Random& random) {
+void RobotShard::inject_packet(const Arm& arm, Radio radio, LinkDirection direction,
+                               std::uint32_t brain, TamperedPacket packet, Random& random) {
   using enum TamperedPacket::Route;
   const auto other_brain =
       static_cast<std::uint32_t>(random.draw_index(context_.scenario.brains.count));
   if ((direction == LinkDirection::kUplink) != (packet.route == kReflected)) {
     post_uplink(now_ + packet.delay,
-                packet.route == kOtherSource ? kUnusedRobotAddress : arm.identity.robot,
+                packet.route == kOtherSource ? kUnusedRobotAddress
+                                             : get_robot_address(arm.identity.robot, radio),
                 packet.route == kOtherReceiver ? other_brain : brain, std::move(packet.bytes),
                 random);
     return;
@@ -394,7 +407,7 @@ void RobotShard::inject_packet(const Arm& arm, LinkDirection direction, std::uin
   queue_.push_event(now_ + packet.delay, {RobotEvent::Kind::kDatagram,
                                           packet.route == kOtherReceiver ? other_arm : arm.index,
                                           packet.route == kOtherSource ? other_brain : brain,
-                                          std::move(packet.bytes), /*is_injected=*/true});
+                                          std::move(packet.bytes), /*is_injected=*/true, radio});
 }
 
 }  // namespace fleetbrain::sim

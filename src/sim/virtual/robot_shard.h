@@ -77,13 +77,13 @@ class RobotShard {
   void schedule_timeout(std::uint32_t arm_index);
   void write_journal(Arm& arm, JournalWriteMode mode, std::string_view bytes);
   void finish_journal_write(Arm& arm);
-  void transmit_uplink(Arm& arm, std::uint32_t brain, std::string_view packet);
-  void transmit_downlink(Arm& arm, std::uint32_t brain, std::string packet);
+  void transmit_uplink(Arm& arm, Radio radio, std::uint32_t brain, std::string_view packet);
+  void transmit_downlink(Arm& arm, Radio radio, std::uint32_t brain, std::string packet);
   void post_uplink(Duration time, std::uint32_t robot, std::uint32_t brain, std::string packet,
                    Random& routing_random);
-  void tamper_with_packet(const Arm& arm, LinkDirection direction, std::uint32_t brain,
+  void tamper_with_packet(const Arm& arm, Radio radio, LinkDirection direction, std::uint32_t brain,
                           std::string_view packet);
-  void inject_packet(const Arm& arm, LinkDirection direction, std::uint32_t brain,
+  void inject_packet(const Arm& arm, Radio radio, LinkDirection direction, std::uint32_t brain,
                      TamperedPacket packet, Random& random);
 
   std::vector<MovedItem> moved_items_;

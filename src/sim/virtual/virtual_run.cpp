@@ -379,7 +379,6 @@ class Simulation {
 
 Result<> run_virtual(const Scenario& scenario, HistorySink& history, unsigned thread_count,
                      std::FILE* trace, const WifiCellFactory& cell_factory) {
-  RETURN_IF_ERROR(check_product_features(scenario));
   auto fault_robots = plan_fault_robots(scenario);
   RETURN_IF_ERROR(fault_robots);
   auto writer = history.open_writer("cluster");

@@ -30,14 +30,15 @@ std::size_t LinkEmulator::add_link(Duration now, std::uint32_t robot,
                     .gap_end = now,
                     .robot = robot,
                     .station_index = cell != nullptr ? cell->add_station(location.robot_id) : 0,
-                    .zone = scenario_.sites[location.site].home_zone});
+                    .zone = scenario_.sites[location.site].home_zone,
+                    .site = location.site});
   schedule_gap(now, links_.back());
   return links_.size() - 1;
 }
 
 bool LinkEmulator::transmit_packet(Duration now, std::size_t link_index, LinkDirection direction,
                                    std::uint32_t brain, std::size_t byte_count,
-                                   ArrivalHandler handler) {
+                                   ArrivalHandler handler, Radio radio) {
   now_ = now;
   Link& link = links_[link_index];
   advance_gaps(now, link);
@@ -46,7 +47,7 @@ bool LinkEmulator::transmit_packet(Duration now, std::size_t link_index, LinkDir
   }
   const std::uint32_t zone = wan_.get_zone(brain);
   if (zone == link.zone) {
-    return transmit_locally(now, link_index, direction, byte_count, std::move(handler));
+    return transmit_locally(now, link_index, direction, byte_count, std::move(handler), radio);
   }
   // A packet from a robot crosses the WAN after the Wi-Fi hop, and one to a robot before it.
   std::optional<Duration> downlink_delay;
@@ -71,12 +72,28 @@ bool LinkEmulator::transmit_packet(Duration now, std::size_t link_index, LinkDir
       handler(delayed_times);
     }
   };
-  return transmit_locally(now, link_index, direction, byte_count, std::move(add_wan_delays));
+  return transmit_locally(now, link_index, direction, byte_count, std::move(add_wan_delays), radio);
+}
+
+bool LinkEmulator::transmit_by_cellular(Duration now, Link& link, LinkDirection direction,
+                                        std::size_t byte_count, const ArrivalHandler& handler) {
+  const CellularSettings& cellular = *scenario_.cellular;
+  const std::optional<Duration> queueing_delay =
+      wan_.enqueue_cellular_packet(now, link.site, direction == LinkDirection::kUplink, byte_count);
+  if (!queueing_delay || link.packet_random.draw_bernoulli(cellular.loss)) {
+    return false;
+  }
+  handler({now + *queueing_delay + link.wan_delay + cellular.base_delay +
+           draw_exponential_duration(link.packet_random, cellular.jitter)});
+  return true;
 }
 
 bool LinkEmulator::transmit_locally(Duration now, std::size_t link_index, LinkDirection direction,
-                                    std::size_t byte_count, ArrivalHandler handler) {
+                                    std::size_t byte_count, ArrivalHandler handler, Radio radio) {
   Link& link = links_[link_index];
+  if (radio == Radio::kCellular) {
+    return transmit_by_cellular(now, link, direction, byte_count, handler);
+  }
   AccessPoint& access_point = *link.access_point;
   const WifiSettings& wifi = *access_point.wifi;
   if (access_point.outage_count > 0 || now < link.gap_end ||
@@ -238,7 +255,9 @@ void LinkEmulator::schedule_gap(Duration now, Link& link) {
 }
 
 Duration get_min_link_delay(const Scenario& scenario) {
-  return std::ranges::min(list_wifi_settings(scenario), {}, &WifiSettings::base_delay)->base_delay +
+  const Duration wifi_delay =
+      std::ranges::min(list_wifi_settings(scenario), {}, &WifiSettings::base_delay)->base_delay;
+  return std::min(wifi_delay, scenario.cellular ? scenario.cellular->base_delay : wifi_delay) +
          std::ranges::min_element(scenario.sites, {}, &SiteSettings::wan_delay)->wan_delay;
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "sim/history/history.h"
+#include "sim/scenario/radio.h"
 #include "sim/scenario/scenario.h"
 #include "sim/world/partition_set.h"
 #include "sim/world/token_bucket.h"
@@ -33,7 +34,7 @@ ArrivalHandler bind_packet(std::string packet, Function deliver) {
   };
 }
 
-// The Wi-Fi and WAN links of some robots. Records their RoamingGapEvents. Airtime
+// The Wi-Fi, cellular and WAN links of some robots. Records their RoamingGapEvents. Airtime
 // is shared only among the robots of one emulator. Times are on the run's timeline, and must not
 // decrease for one access point. Not thread-safe.
 class LinkEmulator {
@@ -51,7 +52,8 @@ class LinkEmulator {
   // Runs `handler` unless the packet is lost: at once, or with contention in a later call of any
   // method that takes `now`. Returns false if the packet is already lost.
   bool transmit_packet(Duration now, std::size_t link_index, LinkDirection direction,
-                       std::uint32_t brain, std::size_t byte_count, ArrivalHandler handler);
+                       std::uint32_t brain, std::size_t byte_count, ArrivalHandler handler,
+                       Radio radio = Radio::kWifi);
   // Runs the handlers of the packets that have left a cell. They learn of an arrival in advance if
   // the calls are at most get_min_link_delay apart.
   void advance_cells(Duration now);
@@ -97,13 +99,16 @@ class LinkEmulator {
     std::uint32_t robot;
     std::uint32_t station_index;  // In the access point's cell.
     std::uint32_t zone;
+    std::uint32_t site;
     TokenBucket policer{};
   };
 
   AccessPoint& get_access_point(std::uint32_t site, std::uint32_t index);
   // The part of transmit_packet from the robot to its home zone, or back.
   bool transmit_locally(Duration now, std::size_t link_index, LinkDirection direction,
-                        std::size_t byte_count, ArrivalHandler handler);
+                        std::size_t byte_count, ArrivalHandler handler, Radio radio);
+  bool transmit_by_cellular(Duration now, Link& link, LinkDirection direction,
+                            std::size_t byte_count, const ArrivalHandler& handler);
   // Applies the loss, the duplication and the delays to a packet whose airtime ends at `time`.
   static bool forward_packet(Duration time, Link& link, const ArrivalHandler& handler);
   void select_wifi_settings(Duration now, AccessPoint& access_point);

@@ -21,8 +21,9 @@ WanEmulator::WanEmulator(const Scenario& scenario)
       brains_(scenario.zones.empty() ? std::vector<BrainLocation>{}
                                      : list_initial_brains(scenario)),
       links_(scenario.zones.size()),
-      idle_times_(2 * links_.size()),
-      usage_(2 * links_.size()) {
+      cellular_outage_counts_(scenario.cellular ? scenario.sites.size() : 0),
+      idle_times_(2 * (links_.size() + cellular_outage_counts_.size())),
+      usage_(idle_times_.size()) {
   for (std::uint32_t zone = 0; zone < links_.size(); ++zone) {
     update_link(zone);
   }
@@ -32,12 +33,16 @@ void WanEmulator::start_fault(const Fault& fault) {
   if (is_wan_fault(fault)) {
     faults_.push_back(&fault);
     update_link(fault.zone);
+  } else if (fault.kind == FaultKind::kCellularOutage) {
+    ++cellular_outage_counts_[fault.site];
   }
 }
 
 void WanEmulator::end_fault(const Fault& fault) {
   if (std::erase(faults_, &fault) > 0) {
     update_link(fault.zone);
+  } else if (fault.kind == FaultKind::kCellularOutage) {
+    --cellular_outage_counts_[fault.site];
   }
 }
 
@@ -54,7 +59,7 @@ std::optional<Duration> WanEmulator::forward_datagram(Duration now, std::uint32_
         (link->mbit_s > 0 && idle_times_[queue] - now > kWanQueueLength)) {
       return std::nullopt;
     }
-    delay += enqueue_bytes(now, queue, payload_bytes + kIpHeaderBytes) + link->delay;
+    delay += enqueue_bytes(now, queue, payload_bytes + kIpHeaderBytes, link->mbit_s) + link->delay;
     if (link->loss > 0 && random.draw_bernoulli(link->loss)) {
       return std::nullopt;
     }
@@ -70,7 +75,7 @@ std::optional<Duration> WanEmulator::forward_message(Duration now, std::uint32_t
     return delay;
   }
   for (const std::size_t queue : list_queues(source_zone, destination_zone)) {
-    *delay += enqueue_bytes(now, queue, byte_count + kIpHeaderBytes);
+    *delay += enqueue_bytes(now, queue, byte_count + kIpHeaderBytes, links_[queue / 2]->mbit_s);
   }
   const double loss = 1 - (1 - links_[source_zone]->loss) * (1 - links_[destination_zone]->loss);
   for (int loss_count = 0; loss > 0 && random.draw_bernoulli(loss); ++loss_count) {
@@ -80,6 +85,18 @@ std::optional<Duration> WanEmulator::forward_message(Duration now, std::uint32_t
     *delay += kRetransmissionTimeout * (1 << loss_count);
   }
   return delay;
+}
+
+std::optional<Duration> WanEmulator::enqueue_cellular_packet(Duration now, std::uint32_t site,
+                                                             bool is_uplink,
+                                                             std::size_t payload_bytes) {
+  const std::size_t queue = 2 * (links_.size() + site) + (is_uplink ? 0 : 1);
+  const double mbit_s = scenario_.cellular->site_mbit_s;
+  if (cellular_outage_counts_[site] > 0 ||
+      (mbit_s > 0 && idle_times_[queue] - now > kWanQueueLength)) {
+    return std::nullopt;
+  }
+  return enqueue_bytes(now, queue, payload_bytes + kIpHeaderBytes, mbit_s);
 }
 
 std::optional<Duration> WanEmulator::get_path_delay(std::uint32_t source_zone,
@@ -99,8 +116,8 @@ void WanEmulator::raise_idle_times(const WanQueueTimes& idle_times) {
   }
 }
 
-Duration WanEmulator::enqueue_bytes(Duration now, std::size_t queue, std::size_t byte_count) {
-  const double mbit_s = links_[queue / 2]->mbit_s;
+Duration WanEmulator::enqueue_bytes(Duration now, std::size_t queue, std::size_t byte_count,
+                                    double mbit_s) {
   if (mbit_s <= 0) {
     return {};
   }
@@ -125,7 +142,8 @@ void SharedWanQueues::add_usage(Duration start_time, const WanQueueTimes& usage)
 }
 
 bool has_limited_wan(const Scenario& scenario) {
-  return std::ranges::any_of(scenario.zones,
+  return (scenario.cellular && scenario.cellular->site_mbit_s > 0) ||
+         std::ranges::any_of(scenario.zones,
                              [](const ZoneSettings& zone) { return zone.wan.mbit_s > 0; }) ||
          std::ranges::any_of(scenario.faults,
                              [](const Fault& fault) { return fault.wan.mbit_s > 0.0; });

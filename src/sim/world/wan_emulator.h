@@ -11,7 +11,8 @@ namespace fleetbrain::sim {
 
 inline constexpr std::size_t kIpHeaderBytes = 28;  // IPv4 and UDP.
 
-// One time for each queue. Zone z has the outbound queue 2z and the inbound queue 2z + 1.
+// One time for each queue. Zone z has the outbound queue 2z and the inbound queue 2z + 1. With
+// [cellular], the uplink and the downlink of each site follow those of the zones.
 using WanQueueTimes = std::vector<Duration>;
 
 // The links between the zones and the backbone, for the traffic of one thread or process. Several
@@ -40,6 +41,9 @@ class WanEmulator {
   std::optional<Duration> forward_message(Duration now, std::uint32_t source_zone,
                                           std::uint32_t destination_zone, std::size_t byte_count,
                                           Random& random);
+  // Returns the time in the queue of a site's cellular link, or nothing if the packet is dropped.
+  std::optional<Duration> enqueue_cellular_packet(Duration now, std::uint32_t site, bool is_uplink,
+                                                  std::size_t payload_bytes);
   // Without the queues. Absent in an outage.
   [[nodiscard]] std::optional<Duration> get_path_delay(std::uint32_t source_zone,
                                                        std::uint32_t destination_zone) const;
@@ -51,14 +55,15 @@ class WanEmulator {
 
  private:
   // Returns the time until the queue has sent the bytes.
-  Duration enqueue_bytes(Duration now, std::size_t queue, std::size_t byte_count);
+  Duration enqueue_bytes(Duration now, std::size_t queue, std::size_t byte_count, double mbit_s);
   void update_link(std::uint32_t zone);
 
   const Scenario& scenario_;
   std::vector<BrainLocation> brains_;
-  std::vector<const Fault*> faults_;               // In the order of their starts.
-  std::vector<std::optional<WanSettings>> links_;  // Per zone; absent in an outage.
-  WanQueueTimes idle_times_;                       // When each queue becomes empty.
+  std::vector<const Fault*> faults_;                   // In the order of their starts.
+  std::vector<std::optional<WanSettings>> links_;      // Per zone; absent in an outage.
+  std::vector<std::uint32_t> cellular_outage_counts_;  // Per site, with [cellular].
+  WanQueueTimes idle_times_;                           // When each queue becomes empty.
   WanQueueTimes usage_;
 };
 
@@ -73,7 +78,7 @@ class SharedWanQueues {
   WanQueueTimes idle_times_;
 };
 
-// Whether a link between zones has a rate at any time of the run.
+// Whether a link between zones, or a cellular one, has a rate at any time of the run.
 bool has_limited_wan(const Scenario& scenario);
 
 }  // namespace fleetbrain::sim

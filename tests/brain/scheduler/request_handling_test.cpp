@@ -287,6 +287,35 @@ TEST_F(RequestHandlingTest, ForwardsSyncAndRelaysReply) {
   EXPECT_EQ(robot.replies[0].sync_reply().sync_id(), 9);
 }
 
+TEST_F(RequestHandlingTest, RepliesFollowANewAddressButNoReplay) {
+  const auto send_from_port = [&](std::uint16_t port, const std::string& packet) {
+    source.port = port;
+    deliver_packet(packet);
+  };
+  const auto seal_sync = [&](std::uint64_t sync_id) {
+    proto::UplinkMessage message;
+    message.mutable_sync_request()->set_sync_id(sync_id);
+    return seal_message(robot, message);
+  };
+  const std::string request = seal_message(robot, make_request(robot));
+  const std::string sync = seal_sync(10);
+  send_from_port(1, seal_sync(9));
+  for (std::uint16_t port = 2; port <= 3; ++port) {
+    send_from_port(port, request);
+    send_from_port(port, sync);
+  }
+  run_for(50ms);
+  ASSERT_EQ(robot.chunk_count, 1);
+  EXPECT_EQ(newest_destination.port, 2);
+
+  proto::LedgerResponse response;
+  response.mutable_robot_prompt()->set_robot_id(robot.identity.robot_id.value);
+  response.mutable_robot_prompt()->mutable_prompt()->set_sync_id(10);
+  core->handle_ledger_response(now, 0, response);
+  ASSERT_TRUE(robot.replies.back().has_sync_prompt());
+  EXPECT_EQ(newest_destination.port, 2);
+}
+
 TEST_F(RequestHandlingTest, DelaysPeriodicSyncUntilItsDeadlineOrAnotherCall) {
   const auto count_calls = [&] {
     return std::ranges::count_if(ledger_requests,

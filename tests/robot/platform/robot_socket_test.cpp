@@ -20,10 +20,10 @@ class RobotSocketTest : public testing::Test {
 
   // Returns the source port of a packet that is sent at `time`.
   std::uint16_t send_packet(Duration time, bool is_answered = false) {
-    socket_.replace_unanswered_port(RobotTime{time});
+    socket_.refresh_sockets(RobotTime{time});
     socket_.send_datagram(peer_endpoint_, "request");
     socket_.flush_packets();
-    socket_.replace_unanswered_port(RobotTime{time});
+    socket_.refresh_sockets(RobotTime{time});
     SocketAddress source;
     EXPECT_EQ(recvfrom(peer_.get(), nullptr, 0, 0, source.get_pointer(), &source.size), 0);
     if (is_answered) {
@@ -37,7 +37,7 @@ class RobotSocketTest : public testing::Test {
   void send_to_silent_peer(Duration time) {
     socket_.send_datagram(silent_endpoint_, "probe");
     socket_.flush_packets();
-    socket_.replace_unanswered_port(RobotTime{time});
+    socket_.refresh_sockets(RobotTime{time});
   }
 
   bool receives_on_port(std::uint16_t port) {

@@ -43,6 +43,24 @@ TEST_F(MetricsTest, ExcusesLinkFallbackFromHorizonLessGraceUntilGraceAfterTheGap
   EXPECT_DOUBLE_EQ(metrics.chunk_rate_hz, (10 + 68) / 8.0);
 }
 
+TEST_F(MetricsTest, CellularPathLeavesOnlyTheOutageOfBothAsAnExcuse) {
+  scenario.cellular.emplace();
+  add_fault({.kind = FaultKind::kApOutage}, 1s, 3s);
+  add_event(RoamingGapEvent{1s, 0, 2s});
+  add_run_with_fallback(1540ms, 3270ms);
+  EXPECT_EQ(make_report().metrics.avoidable_fallback_ppm, 346 * kTickPpm);
+  EXPECT_DOUBLE_EQ(make_report().metrics.chunk_rate_hz, (16 + 68) / 10.0);
+  add_fault({.kind = FaultKind::kCellularOutage}, 2s, 8s);  // Excused: 2550 ms to 3250 ms.
+  EXPECT_EQ(make_report().metrics.link_fallback_ppm, 141 * kTickPpm);
+}
+
+TEST_F(MetricsTest, MeasuresTheCellularFractionOfTheBytes) {
+  add_boot_until(11s);
+  add_event(TrafficEvent{1s, 0, 1s, 3000, 1000});
+  add_event(CellularTrafficEvent{1s, 0, 1s, 1000});
+  EXPECT_DOUBLE_EQ(make_report().metrics.cellular_bytes_fraction, 0.25);
+}
+
 TEST_F(MetricsTest, ShortRoamingGapExcusesNothing) {
   add_event(RoamingGapEvent{1s, 0, 290ms});
   add_run_with_fallback(1500ms, 1600ms);

@@ -23,6 +23,15 @@ TEST_F(RecoveryTest, DetectsRecoveryOneTickLater) {
   expect_violation("P4: still in fallback 2005 ms");
 }
 
+TEST_F(RecoveryTest, AppliesInAWifiOutageIfTheCellularPathCanCarryTheSite) {
+  scenario.cellular = {.site_mbit_s = 0.001};
+  add_fault({.kind = kApOutage}, 1s, 5s);
+  add_run_with_fallback(1100ms, 5s);
+  expect_no_violation();
+  scenario.cellular.emplace();
+  expect_violation("P4: still in fallback");
+}
+
 TEST_F(RecoveryTest, DetectsRobotThatNeverRecovers) {
   add_fault({.kind = kBrainPause}, 1s, 3s, {1});
   add_boot_until(1s);

@@ -12,8 +12,10 @@ struct NullSink final : BlockSink {
 };
 
 struct CountingReceiver final : ArmNetwork::Receiver {
-  void count_packet(std::size_t /*arm_index*/, std::size_t /*size*/) override { ++read_count; }
-  void deliver_packet(std::size_t /*arm_index*/, const Endpoint& /*source*/,
+  void count_packet(std::size_t /*arm_index*/, Radio /*radio*/, std::size_t /*size*/) override {
+    ++read_count;
+  }
+  void deliver_packet(std::size_t /*arm_index*/, Radio /*radio*/, const Endpoint& /*source*/,
                       std::string_view /*packet*/) override {
     ++delivered_count;
   }
@@ -42,7 +44,7 @@ TEST(ArmNetworkTest, AStallWhileReadingDoesNotShortenAPacketsDelay) {
   ArmNetwork network(scenario, {{0, endpoint}}, SecretKey{1}, history, receiver);
   ASSERT_TRUE(network.add_arm(0, {}, {}));
   network.start_links(0ms);
-  network.send_packet(0ms, 0, endpoint, "request");
+  network.send_packet(0ms, 0, Radio::kWifi, endpoint, "request");
   network.release_packets(5ms);
   pollfd descriptor{brain.get(), POLLIN};
   ASSERT_EQ(poll(&descriptor, 1, /*timeout=*/30'000), 1);

@@ -71,11 +71,12 @@ TEST(ZoneKeysTest, ErrorNamesTheCause) {
   }
 }
 
-TEST(ZoneKeysTest, FeaturesThatTheProductLacksCannotRun) {
-  const Result<> result = check_product_features(
-      *parse_scenario("sites = [{name = 'a', robots = 1}]\ncellular = {}", "s"));
-  ASSERT_FALSE(result);
-  EXPECT_THAT(result.error().message, HasSubstr("only one network path"));
+TEST(ZoneKeysTest, CellularOutageNeedsACellularPath) {
+  const std::string text =
+      "sites = [{name = 'a', robots = 1}]\n"
+      "faults = [{at_s = 1, kind = 'cellular_outage', site = 'a', duration_s = 1}]\n";
+  EXPECT_THAT(get_parse_error(text), HasSubstr("needs the table [cellular]"));
+  EXPECT_TRUE(parse_scenario(text + "cellular = {}", "s"));
 }
 
 }  // namespace

@@ -38,6 +38,34 @@ class LinkEmulatorTest : public WorldFixture {
   LinkEmulator links{scenario, *writer};
 };
 
+TEST_F(LinkEmulatorTest, CellularPathHasOneQueueEachWayAndIgnoresWifiOutages) {
+  scenario.cellular = {
+      .jitter = 0ms, .loss = 0, .site_mbit_s = 1.024};  // 128 bytes per millisecond.
+  scenario.faults = {{.kind = FaultKind::kApOutage}, {.kind = FaultKind::kCellularOutage}};
+  LinkEmulator emulator(scenario, *writer);
+  for (const std::uint32_t robot : {0, 50}) {
+    emulator.add_link(0s, robot, list_robots(scenario)[robot]);
+  }
+  emulator.start_fault(0s, 0, {});
+  std::vector<Duration> times;
+  const auto send_packet = [&](Duration now, std::size_t link, LinkDirection direction) {
+    return emulator.transmit_packet(
+        now, link, direction, 0, 100,
+        [&](const ArrivalTimes& arrivals) { times.push_back(arrivals[0]); }, Radio::kCellular);
+  };
+  for (std::size_t index = 0; index < 200; ++index) {
+    send_packet(0s, index % 2, kUplink);
+  }
+  ASSERT_EQ(times.size(), 101);
+  EXPECT_EQ(times.front(), 1ms + 20ms + scenario.sites[0].wan_delay);
+  EXPECT_EQ(times.back(), times.front() + 100ms);
+  EXPECT_TRUE(send_packet(0s, 0, kDownlink));
+  emulator.start_fault(1s, 1, {});
+  EXPECT_FALSE(send_packet(1s, 0, kDownlink));
+  emulator.end_fault(2s, 1);
+  EXPECT_TRUE(send_packet(2s, 0, kUplink));
+}
+
 TEST_F(LinkEmulatorTest, PolicerDropsTheExcessOfEachRobotsUplink) {
   scenario.wifi.policer_mbit_s = 1.024;  // One IP packet of 128 bytes per millisecond.
   scenario.wifi.policer_burst_bytes = 1300;

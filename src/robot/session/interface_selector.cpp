@@ -1,0 +1,345 @@
+#include "robot/session/interface_selector.h"
+
+#include <algorithm>
+
+// journal/decisions/link/second_radio.md has the measurements behind these values.
+namespace fleetbrain {
+namespace {
+
+// The id of every other probe starts with a boot count, which is far lower.
+constexpr std::uint64_t kInterfaceProbeBit = std::uint64_t{1} << 63;
+// The interval between rounds of diagnostic probes is a quarter of the suspicion's age, within
+// these bounds.
+constexpr Duration kMinDiagnosticInterval = 25ms;
+constexpr Duration kMaxDiagnosticInterval = 3 * kMaxRecoveryStep / 2;
+// In a round that is at least a quarter of the longest interval after its predecessor.
+constexpr std::size_t kMaxSeedProbeCount = 4;
+// The mean intervals between the probes of an interface that is less preferred than the active one,
+// of a preferred one, and of a preferred one that answers near the end of its hold-down.
+constexpr Duration kBackupProbeInterval = 5s;
+constexpr Duration kPreferredProbeInterval = 400ms;
+constexpr Duration kReturnProbeInterval = 100ms;
+// An interface that fails within kProbationTime of its selection is held down twice as long.
+constexpr Duration kMinHoldDownTime = 1s;
+constexpr int kMaxHoldDownDoublingCount = 6;
+constexpr Duration kProbationTime = 10s;
+
+}  // namespace
+
+InterfaceSelector::InterfaceSelector(const SessionContext& context, const ChunkSession& chunks,
+                                     const LedgerRouter& router, SecureRandom& secure_random)
+    : options_(context.options),
+      sender_(context.message_sender),
+      leases_(context.leases),
+      counters_(context.counters),
+      chunks_(chunks),
+      router_(router) {
+  if (options_.interfaces.size() < 2) {
+    return;
+  }
+  random_ = Random(secure_random.draw_integer());
+  seed_index_ = random_.draw_index(1024);
+  while (interfaces_.size() < options_.interfaces.size()) {
+    interfaces_.push_back(
+        {InterfaceProber(kInterfaceProbeBit | secure_random.draw_integer() >> 2)});
+  }
+}
+
+bool InterfaceSelector::handle_probe_reply(RobotTime now, std::size_t interface_index,
+                                           const proto::ProbeReply& reply) {
+  if ((reply.probe_id() & kInterfaceProbeBit) == 0) {
+    return false;
+  }
+  if (interface_index < interfaces_.size()) {
+    Interface& interface = interfaces_[interface_index];
+    interface.prober.record_reply(
+        now, reply.probe_id(),
+        std::max(options_.horizon / 8, get_path().get_round_trips().get_likely_round_trip()),
+        /*measures_link=*/!sender_.is_reading_backlog(now));
+  }
+  return true;
+}
+
+InterfaceSelector::Change InterfaceSelector::update_selection(RobotTime now) {
+  update_suspicion(now);
+  Change change = Change::kNone;
+  const bool is_exhausted = sender_.get_meter(get_active_index()).is_exhausted();
+  if (const std::optional<std::size_t> index = is_exhausted ? find_replacement() : std::nullopt) {
+    select_interface(now, *index, /*has_failed=*/false);
+    change = Change::kFailover;
+  }
+  for (std::size_t index = 0; index < interfaces_.size() && change == Change::kNone; ++index) {
+    if (const bool has_failed = should_fail_over(now, index);
+        has_failed || should_return(now, index)) {
+      change = suspicion_time_ ? Change::kFailover : Change::kReturn;
+      select_interface(now, index, has_failed);
+    }
+  }
+  if (suspicion_time_) {
+    send_diagnostic_probes(now);
+    defer_owner_change(now);
+    deadline_ = next_round_time_;
+    return change;
+  }
+  deadline_ = RobotTime::max();
+  for (std::size_t index = 0; index < interfaces_.size(); ++index) {
+    // The probes of an interface whose budget runs low would consume its refill.
+    if (is_candidate(index) && sender_.get_meter(index).get_pressure() <= 0 &&
+        sender_.get_reply_source()) {
+      send_periodic_probe(now, index);
+      deadline_ = std::min(deadline_, interfaces_[index].next_probe_time);
+    }
+  }
+  return change;
+}
+
+// Without an owner no request becomes overdue, so unanswered ledger calls take their place.
+void InterfaceSelector::update_suspicion(RobotTime now) {
+  if (std::exchange(epoch_, leases_.get_active_epoch()) != leases_.get_active_epoch()) {
+    silence_time_.reset();
+    suspicion_time_.reset();
+  }
+  const Duration call_timeout = leases_.get_active_grant()
+                                    ? kMaxFailoverTime
+                                    : kMaxRecoveryStep / 4 + chunks_.get_round_trip();
+  const bool is_overdue = (leases_.get_active_grant() && leases_.get_detector().get_state() ==
+                                                             FailoverDetector::State::kSuspected) ||
+                          sender_.get_unanswered_time() < now - call_timeout;
+  silence_time_ = is_overdue ? silence_time_.value_or(now) : std::optional<RobotTime>();
+  if (!is_overdue && count_failed_requests(now) == 0) {
+    suspicion_time_.reset();
+  } else if (!suspicion_time_) {
+    suspicion_time_ = now;
+    round_count_ = 0;
+    // Most suspicions are one lost packet, and end with the session's first probe.
+    const RoundTripWindow& round_trips = get_path().get_round_trips();
+    next_round_time_ =
+        std::max(now + std::min(round_trips.get_likely_round_trip(), kMinDiagnosticInterval) / 2,
+                 std::min(next_round_time_, now + kMinDiagnosticInterval));
+  }
+}
+
+int InterfaceSelector::count_failed_requests(RobotTime now) const {
+  if (!leases_.get_active_grant() || get_path().is_brain_at_packet_limit()) {
+    return 0;
+  }
+  const DeliveryRecord& record = get_path().get_deliveries();
+  if (sender_.get_link().is_stalled(now)) {
+    return std::max(record.get_failure_count(), 2);
+  }
+  return record.get_fault() != proto::PATH_FAULT_NONE ? record.get_failure_count() : 0;
+}
+
+RobotTime InterfaceSelector::get_failover_deadline(std::size_t index) const {
+  // One round trip is the request's. The other covers its transfer and the queue of the robots
+  // that change with this one.
+  return chunks_.get_coverage_end() - chunks_.get_turnaround() -
+         2 * interfaces_[index].prober.get_round_trips().get_safe_round_trip();
+}
+
+Duration InterfaceSelector::get_silence_timeout() const {
+  const Duration probing_time =
+      std::max(sender_.get_link().get_min_probe_interval() / 2,
+               leases_.get_detector().get_failure_threshold() * 20ms + 0ns);
+  return get_path().get_round_trips().has_sample()
+             ? chunks_.get_round_trip() + std::min(probing_time, kMaxRecoveryStep)
+             : kMaxRecoveryStep;
+}
+
+bool InterfaceSelector::should_fail_over(RobotTime now, std::size_t index) const {
+  if (!suspicion_time_ || !is_candidate(index)) {
+    return false;
+  }
+  const Interface& interface = interfaces_[index];
+  const InterfaceProber& prober = interface.prober;
+  const bool is_urgent = now >= get_failover_deadline(index);
+  const RoundTripWindow& round_trips = get_path().get_round_trips();
+  if (silence_time_) {
+    const RobotTime start_time = std::max(*silence_time_, now - kMaxFailoverTime);
+    // The second probe covers the loss of the first one.
+    const Duration timeout = is_urgent && round_trips.has_sample()
+                                 ? round_trips.get_likely_round_trip() + kMinDiagnosticInterval
+                                 : get_silence_timeout();
+    const bool is_link_silent =
+        sender_.get_reply_time() < std::min(start_time + 1ns, now - timeout);
+    if (now >= *silence_time_ + timeout &&
+        ((is_link_silent && prober.get_answered_time() >= start_time) ||
+         (prober.get_owner_answered_time() >= start_time &&
+          !get_path().is_brain_at_packet_limit()))) {
+      return true;
+    }
+  }
+  // A fault beyond the radios fails both paths. The hold-down then leaves the next step to the
+  // DeliveryMonitor, which tries another owner.
+  return count_failed_requests(now) >=
+             (is_urgent ? 2 : leases_.get_detector().get_failure_threshold()) &&
+         now >= interface.hold_down_end_time &&
+         prober.get_owner_answered_time() >= std::max(*suspicion_time_, now - kMaxFailoverTime) &&
+         prober.get_round_trips().get_likely_round_trip() < options_.horizon / 2;
+}
+
+bool InterfaceSelector::should_return(RobotTime now, std::size_t index) const {
+  return index < get_active_index() && is_candidate(index) &&
+         now >= interfaces_[index].hold_down_end_time && interfaces_[index].prober.is_stable();
+}
+
+std::optional<std::size_t> InterfaceSelector::find_replacement() const {
+  std::optional<std::size_t> first_index;
+  for (std::size_t index = 0; index < interfaces_.size(); ++index) {
+    if (is_candidate(index) && interfaces_[index].prober.is_answering()) {
+      return index;
+    }
+    first_index = !first_index && is_candidate(index) ? index : first_index;
+  }
+  return first_index;
+}
+
+void InterfaceSelector::select_interface(RobotTime now, std::size_t index, bool has_failed) {
+  Interface& previous = interfaces_[get_active_index()];
+  if (has_failed) {
+    previous.failure_count = now - kProbationTime < selection_time_
+                                 ? std::min(previous.failure_count + 1, kMaxHoldDownDoublingCount)
+                                 : 0;
+    previous.hold_down_end_time =
+        now + scale_duration(kMinHoldDownTime * (1 << previous.failure_count),
+                             random_.draw_uniform(1, 1.5));
+    previous.prober.forget_probes();
+  }
+  previous.next_probe_time = now + kReturnProbeInterval;
+  const std::optional<HeldGrant>& owner = leases_.get_active_grant();
+  sender_.select_interface(now, index, owner ? owner->endpoint : Endpoint{},
+                           interfaces_[index].prober.get_round_trips());
+  ++counters_.interface_change_count;
+  selection_time_ = now;
+  silence_time_.reset();
+  suspicion_time_.reset();
+}
+
+// A robot changes its path before its owner, as far as the coverage allows.
+void InterfaceSelector::defer_owner_change(RobotTime now) {
+  if (!silence_time_) {
+    return;
+  }
+  for (std::size_t index = 0; index < interfaces_.size(); ++index) {
+    const InterfaceProber& prober = interfaces_[index].prober;
+    if (!is_candidate(index) || !prober.get_round_trips().has_sample()) {
+      continue;
+    }
+    const RoundTripWindow& round_trips = prober.get_round_trips();
+    const RobotTime end_time =
+        prober.get_owner_answered_time() >= *silence_time_
+            ? std::min(now, *silence_time_ + get_silence_timeout()) + kMinDiagnosticInterval
+            : *silence_time_ + kMinDiagnosticInterval / 2 +
+                  (round_trips.get_min_round_trip() + round_trips.get_likely_round_trip()) / 2;
+    leases_.get_detector().defer_failover(
+        std::min({end_time, *silence_time_ + kMaxRecoveryStep, get_failover_deadline(index)}));
+  }
+}
+
+void InterfaceSelector::send_diagnostic_probes(RobotTime now) {
+  if (now < next_round_time_) {
+    return;
+  }
+  const Duration interval = get_path().is_brain_at_packet_limit()
+                                ? kMaxDiagnosticInterval
+                                : std::clamp((now - *suspicion_time_) / 4, kMinDiagnosticInterval,
+                                             kMaxDiagnosticInterval);
+  next_round_time_ = now + interval;
+  const std::optional<HeldGrant>& owner = leases_.get_active_grant();
+  const std::optional<HeldGrant>& standby = leases_.get_standby_grant();
+  // Other brains matter only if neither the active interface nor the owner is known to work.
+  const bool is_link_silent =
+      silence_time_ && sender_.get_reply_time() <= std::max(*silence_time_, now - kMaxFailoverTime);
+  const bool is_first_round = round_count_++ == 0;
+  std::size_t seed_count = interval >= kMaxDiagnosticInterval / 4 ? kMaxSeedProbeCount : 1;
+  seed_count = is_link_silent && (!owner || round_count_ > 3) ? seed_count : 0;
+  for (std::size_t index = 0; index < interfaces_.size(); ++index) {
+    // The FailoverDetector probes through the active interface, if the robot has an owner.
+    if (!is_candidate(index) && (owner || index != get_active_index())) {
+      continue;
+    }
+    if (standby && is_link_silent && !is_first_round) {
+      send_probe(now, index, standby->endpoint);
+    }
+    for (std::size_t offset = 0; offset < seed_count; ++offset) {
+      send_probe(now, index, router_.get_seed(seed_index_ + offset));
+    }
+    if (owner) {
+      send_probe(now, index, owner->endpoint);
+    }
+  }
+  seed_index_ += seed_count;
+}
+
+void InterfaceSelector::send_periodic_probe(RobotTime now, std::size_t index) {
+  Interface& interface = interfaces_[index];
+  if (now < interface.next_probe_time) {
+    return;
+  }
+  const InterfaceProber& prober = interface.prober;
+  Duration interval = kBackupProbeInterval;
+  if (index < get_active_index()) {
+    interval = prober.is_answering() && now + kMinHoldDownTime >= interface.hold_down_end_time
+                   ? kReturnProbeInterval
+                   : kPreferredProbeInterval;
+  }
+  interface.next_probe_time = now + scale_duration(interval, random_.draw_uniform(0.5, 1.5));
+  const std::optional<HeldGrant>& owner = leases_.get_active_grant();
+  send_probe(now, index, owner ? owner->endpoint : *sender_.get_reply_source());
+}
+
+// Without a send time, the probe does not move the brain's mapping of the robot's clock.
+void InterfaceSelector::send_probe(RobotTime now, std::size_t index, const Endpoint& brain) {
+  const std::optional<HeldGrant>& owner = leases_.get_active_grant();
+  proto::UplinkMessage message;
+  message.mutable_probe()->set_probe_id(
+      interfaces_[index].prober.add_probe(now, owner && owner->endpoint == brain));
+  sender_.send_probe(now, index, brain, message);
+}
+
+bool InterfaceSelector::is_candidate(std::size_t index) const {
+  return index != get_active_index() && !sender_.get_meter(index).is_exhausted();
+}
+
+InterfaceState InterfaceSelector::get_state(std::size_t index) const {
+  if (sender_.get_meter(index).is_exhausted()) {
+    return InterfaceState::kExhausted;
+  }
+  if (index == get_active_index()) {
+    return InterfaceState::kActive;
+  }
+  return interfaces_[index].prober.is_answering() ? InterfaceState::kReady
+                                                  : InterfaceState::kSilent;
+}
+
+std::vector<InterfaceStatus> InterfaceSelector::list_interfaces() const {
+  std::vector<InterfaceStatus> statuses;
+  for (std::size_t index = 0; index < options_.interfaces.size(); ++index) {
+    const RoundTripWindow& round_trips = index == get_active_index()
+                                             ? get_path().get_round_trips()
+                                             : interfaces_[index].prober.get_round_trips();
+    const PathMeter& meter = sender_.get_meter(index);
+    statuses.push_back({options_.interfaces[index].name, get_state(index),
+                        round_trips.get_min_round_trip(), meter.get_byte_count(),
+                        meter.get_remaining_bytes()});
+  }
+  return statuses;
+}
+
+void InterfaceSelector::fill_link_report(proto::LinkReport& report) const {
+  if (options_.interfaces.empty()) {
+    return;
+  }
+  const NetworkInterface& active = options_.interfaces[get_active_index()];
+  proto::InterfaceReport& output = *report.mutable_interface();
+  output.set_name(active.name);
+  output.set_is_backup(get_active_index() > 0);
+  output.set_is_metered(active.is_metered);
+  bool has_ready_interface = false;
+  for (std::size_t index = 0; index < interfaces_.size(); ++index) {
+    has_ready_interface |= get_state(index) == InterfaceState::kReady;
+  }
+  output.set_lacks_alternative(!interfaces_.empty() && !has_ready_interface);
+}
+
+}  // namespace fleetbrain
