@@ -1529,7 +1529,7 @@ components:
       required: [id, state, robots, site_robots, active_robots, shed_robots, demand_hz, capacity_hz,
                  load, rate_hz, idle_rate_hz, hold_time_p99_ms, idle_robots, held_robots,
                  max_rate_hz, required_horizon_ms, zone, joined, pool, model_version, busy_fraction,
-                 announcement]
+                 stall_fraction, announcement]
       properties:
         id: {type: integer}
         state: {enum: [serving, not_ready, draining, lost]}
@@ -1537,6 +1537,7 @@ components:
         pool: {type: string}
         model_version: {type: [string, "null"]}
         busy_fraction: {type: [number, "null"], description: Of its workers' recent time}
+        stall_fraction: {type: number, description: Recent peak of the time lost in pauses}
         joined: {type: boolean, description: True if no configuration file lists the brain}
         announcement:
           type: [object, "null"]

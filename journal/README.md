@@ -86,6 +86,7 @@ What was tried, with its numbers, including failures and wrong guesses. [`docs/`
 - [Placement by demand, and task assignment that levels load](decisions/placement/task_leveling.md)
 - [Labels, groups and urgent tasks](decisions/placement/task_routing.md)
 - [Zones](decisions/placement/zones.md)
+- [Machines that stall, and slow leaders](decisions/placement/slow_machines.md)
 
 ## Policy
 

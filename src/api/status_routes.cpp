@@ -58,6 +58,7 @@ void write_brain(JsonWriter& writer, const proto::BrainSummary& brain) {
       .add_number_or_null("load", report.capacity_hz() > 0,
                           report.demand_hz() / report.capacity_hz())
       .add_number_or_null("busy_fraction", report.has_busy_fraction(), report.busy_fraction())
+      .add_number("stall_fraction", report.stall_fraction())
       .add_number("rate_hz", report.rate_hz())
       .add_number("idle_rate_hz", report.idle_rate_hz())
       .add_number_or_null("max_rate_hz", report.max_rate_hz() > 0, report.max_rate_hz())

@@ -1,6 +1,7 @@
 #include "brain/brain_core.h"
 
 #include "brain/model_switch.h"
+#include "brain/pause_meter.h"
 #include "brain/scheduler/chunk_scheduler.h"
 #include "brain/transport/ledger_link.h"
 #include "brain/transport/packet_limit.h"
@@ -10,8 +11,6 @@
 namespace fleetbrain {
 namespace {
 
-// An event this long after the core's own deadline means that the process was not running.
-constexpr Duration kPauseThreshold = 20ms;
 constexpr Duration kSweepInterval = 10s;
 
 }  // namespace
@@ -59,7 +58,8 @@ class BrainCore::Implementation {
 
   [[nodiscard]] BrainTime get_next_deadline() const {
     return std::min({scheduler.get_next_deadline(), channels.get_next_deadline(),
-                     ledger_link.get_next_deadline(), next_report_time});
+                     ledger_link.get_next_deadline(), next_report_time,
+                     pauses.get_next_deadline(last_event_time)});
   }
 
   // Call it first for every event.
@@ -68,6 +68,7 @@ class BrainCore::Implementation {
       const Duration lateness = now - std::max(last_event_time, get_next_deadline());
       if (lateness > kPauseThreshold) {
         scheduler.exclude_pause(lateness);
+        pauses.record_pause(now, lateness);
       }
     }
     last_event_time = now;
@@ -119,6 +120,7 @@ class BrainCore::Implementation {
   ShardLink channels;
   RobotTable robots;
   PacketLimit packet_limit;
+  PauseMeter pauses;
   FaultIsolation isolation;
   ChunkScheduler scheduler;
   LedgerLink ledger_link;
@@ -297,6 +299,7 @@ PacketCounts BrainCore::get_packet_counts() const {
 BrainStatus BrainCore::get_status(BrainTime now) const {
   BrainStatus status = implementation_->scheduler.get_status(now);
   status.model_version = implementation_->models.get_version();
+  status.stall_fraction = implementation_->pauses.get_stall_fraction(now);
   status.bulk_load = implementation_->packet_limit.get_total_load();
   status.counters.rejected_packet_count = implementation_->rejected_packet_count;
   status.version_mismatches = implementation_->version_mismatches;

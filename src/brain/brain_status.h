@@ -67,6 +67,7 @@ struct BrainStatus {
   Duration required_horizon{};           // 0 unless the policy is too slow for the horizon.
   std::string policy_fault_description;  // Of that, or of a corrupt worker; otherwise empty.
   Duration hold_time_p99{};
+  double stall_fraction = 0;  // See PauseMeter.
   // See DecodingMeter.
   Duration decoding_time{};
   double decoding_capacity_hz = 0;

@@ -46,6 +46,9 @@ void Follower::flush_reply() {
   reply.set_match_index(match_index);
   if (heartbeat_time_ns_) {
     reply.set_echoed_time_ns(*heartbeat_time_ns_);
+    if (const std::optional<Duration> delay = state_.get_successor_delay()) {
+      reply.set_successor_delay_ns(delay->count());
+    }
   }
   state_.send_message(std::move(message));
   acknowledged_index_ = match_index;

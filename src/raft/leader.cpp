@@ -102,6 +102,7 @@ bool Leader::handle_timeout(BrainTime now) {
   }
   advance_membership(now);
   update_catch_up_round(now);
+  check_own_delay(now);
   check_own_disk(now);
   return has_quorum(now);
 }

@@ -76,6 +76,7 @@ class Leader {
   [[nodiscard]] std::optional<MemberId> choose_successor(BrainTime now) const;
   void start_automatic_transfer(BrainTime now);
   void check_own_disk(BrainTime now);
+  void check_own_delay(BrainTime now);
   void advance_transfer(BrainTime now);
 
   MemberState& state_;

@@ -182,6 +182,28 @@ void Leader::check_own_disk(BrainTime now) {
   }
 }
 
+// Hands over to the fastest follower, if this member's syncs and stalls take much longer.
+void Leader::check_own_delay(BrainTime now) {
+  constexpr int kMinDelayRatio = 3;
+  // A follower's timers are further apart, so it can underestimate a stall by this much.
+  const Duration resolution = 2 * state_.options.heartbeat_interval;
+  Duration max_delay = (state_.delay_meter.get_typical_delay(now) - resolution) / kMinDelayRatio;
+  std::optional<MemberId> successor_id;
+  for (const auto& [member_id, stream] : streams_) {
+    if (stream.get_successor_delay().value_or(Duration::max()) < max_delay &&
+        stream.is_active(now) && stream.get_counted_index() >= state_.log.get_applied_index() &&
+        is_voter(state_.log.get_configuration(), member_id) &&
+        is_target_voter(state_.log.get_configuration(), member_id)) {
+      successor_id = member_id;
+      max_delay = *stream.get_successor_delay();
+    }
+  }
+  if (successor_id && now >= next_automatic_transfer_time_ &&
+      transfer_leadership(now, successor_id)) {
+    state_.delay_meter.record_handover(now);
+  }
+}
+
 void Leader::advance_transfer(BrainTime now) {
   if (!transfer_) {
     return;

@@ -108,6 +108,7 @@ void MemberState::complete_writes(BrainTime now, WriteId write_id) {
   CHECK(write_id <= issued_write_id_);
   for (; synced_write_id_ < write_id; ++synced_write_id_) {
     timing.record_sync(now, now - write_issue_times_.front());
+    delay_meter.record_sync(now, now - write_issue_times_.front());
     write_issue_times_.pop_front();
   }
   log.complete_writes(write_id);
@@ -115,6 +116,15 @@ void MemberState::complete_writes(BrainTime now, WriteId write_id) {
     send_message(std::move(deferred_messages_.front().message));
     deferred_messages_.pop_front();
   }
+}
+
+std::optional<Duration> MemberState::get_successor_delay() const {
+  if (!is_preferred_leader) {
+    return std::nullopt;
+  }
+  // A disk that hangs completes no sync.
+  return std::max(delay_meter.get_successor_delay(input_time),
+                  write_issue_times_.empty() ? 0ns : input_time - write_issue_times_.front());
 }
 
 bool MemberState::has_output() const {

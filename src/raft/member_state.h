@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "raft/delay_meter.h"
 #include "raft/log.h"
 #include "raft/timing.h"
 #include "raft/types.h"
@@ -60,6 +61,8 @@ class MemberState {
   [[nodiscard]] WriteId get_barrier_write_id() const;
   [[nodiscard]] bool is_synced(WriteId write_id) const { return write_id <= synced_write_id_; }
   void complete_writes(BrainTime now, WriteId write_id);
+  // See RaftAppendReply.successor_delay_ns.
+  [[nodiscard]] std::optional<Duration> get_successor_delay() const;
 
   [[nodiscard]] bool has_output() const;
   // Moves the write, the messages, the committed entries and the snapshot request to `output`.
@@ -72,6 +75,8 @@ class MemberState {
   std::uint32_t state_generation = 0;  // See Node::set_state_generation.
   Log log;
   Timing timing;
+  DelayMeter delay_meter;
+  bool is_preferred_leader = true;  // See Node::set_preferred_leader.
   Random random;
   // These three are sent with every message; see RaftMessage.
   bool is_recovering = true;

@@ -95,6 +95,10 @@ void Node::set_seed_members(std::vector<MemberId> member_ids) {
   implementation_->state.seed_members = std::move(member_ids);
 }
 
+void Node::set_preferred_leader(bool is_preferred) {
+  implementation_->state.is_preferred_leader = is_preferred;
+}
+
 void Node::set_possible_members(std::vector<MemberId> member_ids) {
   implementation_->state.possible_members = std::move(member_ids);
 }

@@ -41,6 +41,8 @@ class Node {
   void set_wall_time(WallTime time);
   // Replaces Options::seed_members.
   void set_seed_members(std::vector<MemberId> member_ids);
+  // Whether a slow leader may hand over to this member; true by default.
+  void set_preferred_leader(bool is_preferred);
   // Every process that could hold a Node of this group. A group that has lost its quorum surveys
   // them for a later history before it starts again.
   void set_possible_members(std::vector<MemberId> member_ids);

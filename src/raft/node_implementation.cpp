@@ -184,6 +184,7 @@ void Node::Implementation::detect_stall(BrainTime now) {
   // Opening the store and catching up are not load, and must not slow the next failover.
   if (!recovery && !is_stopped() && lateness > state.options.heartbeat_interval / 4) {
     state.timing.record_silence(now, lateness);
+    state.delay_meter.record_stall(now, lateness);
     election.record_stall(lateness);
   }
   // Another member can have forced a generation meanwhile, which the replies so far do not show.

@@ -143,6 +143,9 @@ void ReplicationStream::handle_reply(BrainTime now, const Message& message) {
   }
   if (reply.has_echoed_time_ns() && reply.echoed_time_ns() >= 0) {
     record_round_trip(now, now - BrainTime{Duration{reply.echoed_time_ns()}});
+    successor_delay_ = reply.has_successor_delay_ns() && reply.successor_delay_ns() >= 0
+                           ? std::optional(Duration{reply.successor_delay_ns()})
+                           : std::nullopt;
   }
   if (reply.has_rejection_hint()) {
     handle_rejection(reply);

@@ -31,6 +31,8 @@ class ReplicationStream {
   [[nodiscard]] std::uint64_t get_counted_sequence() const { return counted_sequence_; }
 
   [[nodiscard]] LogIndex get_match_index() const { return match_index_; }
+  // See RaftAppendReply.successor_delay_ns.
+  [[nodiscard]] std::optional<Duration> get_successor_delay() const { return successor_delay_; }
   [[nodiscard]] bool is_recovering() const { return has_replied_ && !has_recovered_; }
   // Silence is counted in heartbeats sent, so a stall of the leader itself is not held against the
   // follower.
@@ -76,6 +78,7 @@ class ReplicationStream {
   BrainTime suspension_end_time_ = BrainTime::min();
   Duration round_trip_{};
   Duration long_round_trip_{};
+  std::optional<Duration> successor_delay_;
   BrainTime next_sample_time_ = BrainTime::min();
 };
 

@@ -36,6 +36,8 @@ void add_brain_metrics(const BrainStatus& brain, MetricList& list) {
                   brain.quarantined_robot_count);
   list.add_metric("fleetbrain_capacity_hertz", "Measured chunks per second at full batches.",
                   brain.capacity_hz);
+  list.add_metric("fleetbrain_stall_ratio", "Recent peak of the share of time lost in pauses.",
+                  brain.stall_fraction);
   list.add_metric("fleetbrain_active_robots", "Served robots that hold a task or move.",
                   brain.active_robot_count);
   list.add_metric("fleetbrain_idle_robots", "Served robots that are idle.", brain.idle_robot_count);

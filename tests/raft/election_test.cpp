@@ -143,8 +143,16 @@ TEST_F(ElectionTest, ElectsAtOnceWhenTheLeaderDisconnectedDuringAStall) {
   EXPECT_TRUE(wait_for_leader(100ms));
 }
 
+// A leader that stalls then cannot hand over, so that each new term is due to a timeout.
+void exclude_successors(SimulatedGroup& group) {
+  for (SimulatedMember& member : group.members) {
+    member.node->set_preferred_leader(false);
+  }
+}
+
 TEST_F(ElectionTest, AdaptsToRecurringStallsOfTheLeader) {
   start_group({.voter_count = 5});
+  exclude_successors(*group);
   const Term term = get_leader().node->get_term();
   for (int stall_count = 0; stall_count < 50; ++stall_count) {
     group->pause_member(get_leader(), 250ms);
@@ -165,6 +173,7 @@ TEST_F(ElectionTest, OneLongStallDoesNotRaiseTheTimeoutToItsMaximum) {
 
 TEST_F(ElectionTest, AdaptsInStepsToRecurringLongStallsOfTheLeader) {
   start_group({.voter_count = 5});
+  exclude_successors(*group);
   Term term = 0;
   for (int stall_count = 0; stall_count < 50; ++stall_count) {
     term = stall_count == 8 ? get_leader().node->get_term() : term;

@@ -150,6 +150,7 @@ proto::LoadReport LedgerLink::count_robots(BrainTime now, const BrainStatus& sta
   report.set_keeps_caches(status.keeps_caches);
   report.set_degradation(status.degradation);
   report.set_busy_fraction(static_cast<float>(status.timings.busy_fraction));
+  report.set_stall_fraction(static_cast<float>(status.stall_fraction));
   report.set_robot_count(static_cast<std::uint32_t>(status.robot_count));
   report.set_active_robot_count(static_cast<std::uint32_t>(status.active_robot_count));
   report.set_task_robot_count(task_robot_count);
@@ -200,6 +201,7 @@ void LedgerLink::send_load_reports(BrainTime now, const BrainStatus& status,
   if (const std::optional<SiteId> site_id = site_selector_.select_offer_site(now, shared_fields)) {
     proto::LedgerRequest request;
     request.mutable_capacity_offer()->set_pool(pool_);
+    request.mutable_capacity_offer()->set_zone(site_selector_.get_zone());
     submit_request(now, {.site_id = *site_id, .is_offer = true}, std::move(request));
   }
 }

@@ -65,8 +65,9 @@ proto::LoadReportReply PoolPlacements::handle_load_report(BrainTime now,
 
 proto::LoadReportReply PoolPlacements::handle_capacity_offer(BrainTime now,
                                                              const proto::CapacityOffer& offer) {
-  return config_->has_pool(offer.pool()) ? placements_.at(offer.pool())->handle_capacity_offer(now)
-                                         : proto::LoadReportReply();
+  return config_->has_pool(offer.pool())
+             ? placements_.at(offer.pool())->handle_capacity_offer(now, offer.zone())
+             : proto::LoadReportReply();
 }
 
 void PoolPlacements::sample_demand(BrainTime now, const SiteState& state) {

@@ -34,15 +34,17 @@ class Placement::Implementation {
     proto::LoadReportReply reply;
     reply.set_placed_robot_count(placed_count);
     reply.set_placed_demand_hz(static_cast<float>(placed_count * pool_.get_robot_demand_hz()));
-    reply.set_requests_evacuation(pool_.get_zones()[brain.zone_index].is_evacuating());
-    reply.set_needs_brain(!brain.is_in_subset && (brain.has_leases() || pool_.lacks_capacity(now)));
+    const ZoneView& zone = pool_.get_zones()[brain.zone_index];
+    reply.set_requests_evacuation(zone.is_evacuating());
+    reply.set_needs_brain(!brain.is_in_subset &&
+                          (brain.has_leases() || pool_.needs_brain(now, zone.name)));
     return reply;
   }
 
-  proto::LoadReportReply handle_capacity_offer(BrainTime now) {
+  proto::LoadReportReply handle_capacity_offer(BrainTime now, std::string_view zone_name) {
     pool_.refresh_loads(now);
     proto::LoadReportReply reply;
-    reply.set_needs_brain(pool_.lacks_capacity(now));
+    reply.set_needs_brain(pool_.needs_brain(now, zone_name));
     return reply;
   }
 
@@ -447,8 +449,8 @@ proto::LoadReportReply Placement::handle_load_report(BrainTime now,
   return implementation_->handle_load_report(now, report);
 }
 
-proto::LoadReportReply Placement::handle_capacity_offer(BrainTime now) {
-  return implementation_->handle_capacity_offer(now);
+proto::LoadReportReply Placement::handle_capacity_offer(BrainTime now, std::string_view zone_name) {
+  return implementation_->handle_capacity_offer(now, zone_name);
 }
 
 void Placement::sample_demand(BrainTime now, std::uint64_t queued_task_count) {

@@ -67,7 +67,7 @@ class Placement {
   // Returns a reply with placed_robot_count, placed_demand_hz, needs_brain and requests_evacuation.
   proto::LoadReportReply handle_load_report(BrainTime now, const proto::LoadReport& report);
   // Returns a reply with needs_brain.
-  proto::LoadReportReply handle_capacity_offer(BrainTime now);
+  proto::LoadReportReply handle_capacity_offer(BrainTime now, std::string_view zone_name);
   // Updates the desired brain counts. Call it about once a second.
   void sample_demand(BrainTime now, std::uint64_t queued_task_count);
   // Mirrors the lease table. Call it for every robot at the start of a term, and after each change.

@@ -5,6 +5,7 @@
 
 #include "ledger/placement/site_selector.h"
 #include "ledger/placement/site_subset.h"
+#include "ledger/placement/stall_rating.h"
 #include "protocol/sync_delays.h"
 
 namespace fleetbrain {
@@ -27,6 +28,8 @@ constexpr double kMinWorkingFraction = 0.02;
 constexpr Duration kShortageMemory = 5s;
 // As the task leveler's limit: above this fraction of the capacity at the minimum rate, tasks wait.
 constexpr double kMaxMinRateLoad = 0.9;
+// The least capacity of a stalling brain, in robots. Its last robot then exceeds any hysteresis.
+constexpr double kMinCapacityRobotCount = 1.0 / 16;
 
 double filter_capacity(const BrainView& brain, double median_worker_capacity_hz) {
   const double typical_hz = median_worker_capacity_hz * brain.worker_count;
@@ -225,7 +228,12 @@ void PoolView::update_robot_demand(BrainTime now) {
 }
 
 void PoolView::refresh_brain(BrainTime now, BrainView& brain) const {
-  brain.capacity_hz = filter_capacity(brain, median_worker_capacity_hz_);
+  brain.capacity_hz = brain.full_capacity_hz = filter_capacity(brain, median_worker_capacity_hz_);
+  if (brain.is_stalling) {
+    brain.capacity_hz =
+        std::max(stalling_usage_ * brain.full_capacity_hz,
+                 std::min(kMinCapacityRobotCount * robot_demand_hz_, brain.full_capacity_hz));
+  }
   brain.load_per_robot = robot_demand_hz_ / brain.capacity_hz;
   const bool has_idle_demand = brain.report && brain.report->held_robot_count() == 0;
   brain.load_per_activation =
@@ -247,7 +255,28 @@ void PoolView::refresh_loads(BrainTime now) {
     refresh_brain(now, brain);
   }
   refresh_subset(now);
+  rate_stalling_brains(now);
   refresh_zones(now);
+}
+
+void PoolView::rate_stalling_brains(BrainTime now) {
+  std::vector<BrainView*> usable_brains;
+  for (const std::size_t index : subset_) {
+    BrainView& brain = brains_[index];
+    if (get_health(now, brain) != BrainHealth::kUnusable && !zones_[brain.zone_index].is_lossy) {
+      usable_brains.push_back(&brain);
+    }
+  }
+  int placed_count = 0;
+  for (const BrainView& brain : brains_) {
+    placed_count += brain.placed_count;
+  }
+  mark_stalling_brains(usable_brains);
+  stalling_usage_ =
+      compute_stalling_usage(usable_brains, placed_count * robot_demand_hz_, stalling_usage_);
+  for (BrainView* brain : usable_brains) {
+    refresh_brain(now, *brain);
+  }
 }
 
 void PoolView::refresh_subset(BrainTime now) {
@@ -298,11 +327,14 @@ void PoolView::refresh_zones(BrainTime now) {
     }
     const proto::LoadReport& report =
         brain.report ? *brain.report : proto::LoadReport::default_instance();
-    const BrainTotals totals{1, brain.capacity_hz, report.other_site_demand_hz(),
-                             report.site_share() * brain.capacity_hz};
+    const auto make_totals = [&](double capacity_hz) {
+      return BrainTotals{1, capacity_hz, report.other_site_demand_hz(),
+                         report.site_share() * capacity_hz};
+    };
     ZoneView& zone = zones_[brain.zone_index];
-    zone.totals += totals;
-    zone.joined_totals += brain.is_joined ? totals : BrainTotals{};
+    zone.totals += make_totals(brain.capacity_hz);
+    (brain.is_joined ? zone.joined_totals : zone.listed_totals) +=
+        make_totals(brain.get_rated_capacity_hz());
     zone.demand_hz += report.demand_hz();
     demand_hz += report.demand_hz();
     min_demand_hz +=
@@ -350,6 +382,14 @@ void PoolView::allot_zones(BrainTime now, double shedding_load) {
   if (allot_demand(zones_.get_ordered_zones(), placed_count * robot_demand_hz_, shedding_load)) {
     shortage_end_time_ = now + kShortageMemory;
   }
+}
+
+// A zone that loses packets, or takes robots only slowly, has idle brains that the site cannot use.
+bool PoolView::needs_brain(BrainTime now, std::string_view zone_name) const {
+  return lacks_capacity(now) &&
+         std::ranges::none_of(zones_.get_ordered_zones(), [&](const ZoneView* zone) {
+           return zone->name == zone_name && zone->has_spare_capacity();
+         });
 }
 
 double PoolView::get_zone_load(std::size_t zone_index) const {

@@ -191,7 +191,7 @@ void ScalingAdvisor::record_sample(BrainTime now, const PoolView& pool,
                    : 0);
 
   const std::vector<ZoneView*>& zones = pool.get_zones().get_ordered_zones();
-  const BrainTotals& home = zones.front()->totals;
+  const ZoneView& home = *zones.front();
   std::map<std::string, Request> requests;
   std::vector<Request*> ordered_requests;
   std::vector<Supplier> unlimited;
@@ -199,15 +199,15 @@ void ScalingAdvisor::record_sample(BrainTime now, const PoolView& pool,
   std::vector<Supplier> without_unreachable;  // Also those that may be back soon.
   double listed_hz = 0;
   for (const ZoneView* zone : zones) {
-    listed_hz += compute_supply_hz(zone->totals - zone->joined_totals);
+    listed_hz += compute_supply_hz(zone->listed_totals);
     if (!zone->has_joined_brains) {
       continue;
     }
     const auto previous = requests_.find(zone->name);
     Request& request = requests[zone->name] =
-        previous != requests_.end()
-            ? previous->second
-            : Request{.brain_hz = home.capacity_hz / std::max(home.brain_count, 1)};
+        previous != requests_.end() ? previous->second
+                                    : Request{.brain_hz = home.get_rated_capacity_hz() /
+                                                          std::max(home.totals.brain_count, 1)};
     update_supply(now, *zone, pool.lacks_capacity(now), request);
     // A zone that stays empty, as one with a mistyped name does, fails even without a shortage.
     const Duration growth_timeout = max_lead_time + kReactionDelay;
@@ -249,7 +249,7 @@ std::vector<proto::ZoneStatus> ScalingAdvisor::describe_zones(const PoolView& po
     status.set_name(zone->name);
     status.set_is_home(zone->is_home);
     status.set_brain_count(zone->totals.brain_count);
-    status.set_capacity_hz(static_cast<float>(zone->totals.capacity_hz));
+    status.set_capacity_hz(static_cast<float>(zone->get_rated_capacity_hz()));
     status.set_demand_hz(static_cast<float>(zone->demand_hz));
     status.set_robot_count(zone->placed_count);
     status.set_site_demand_hz(static_cast<float>(zone->placed_count * pool.get_robot_demand_hz()));

@@ -25,7 +25,7 @@ constexpr double kRoundTripRiseGain = 0.02;
 
 void SiteSelector::update_config(const ClusterConfig& config, BrainId brain_id) {
   const BrainConfig* brain = config.find_brain(brain_id);
-  has_zone_ = brain != nullptr && !brain->zone.empty();
+  zone_ = brain != nullptr ? brain->zone : "";
   offer_index_ = brain_id.value;
   std::erase_if(sites_, [&](const auto& site) { return config.find_site(site.first) == nullptr; });
   double total_share = 0;
@@ -99,7 +99,7 @@ void SiteSelector::annotate_report(BrainTime now, SiteId site_id, proto::LoadRep
     report.set_round_trip_us(
         static_cast<std::uint32_t>(std::max<Duration>(*site.round_trip, 1us) / 1us));
   }
-  if (has_zone_ || !site.is_home) {
+  if (!zone_.empty() || !site.is_home) {
     report.set_site_share(static_cast<float>(site.share));
   }
 }

@@ -26,6 +26,7 @@ class SiteSelector {
   void annotate_report(BrainTime now, SiteId site_id, proto::LoadReport& report);
   // Returns the site that is due a CapacityOffer, if any. `report` has the brain's load.
   std::optional<SiteId> select_offer_site(BrainTime now, const proto::LoadReport& report);
+  [[nodiscard]] const std::string& get_zone() const { return zone_; }
   // For the reply to a report or an offer.
   void record_reply(BrainTime now, SiteId site_id, Duration round_trip,
                     const proto::LoadReportReply& reply);
@@ -46,7 +47,7 @@ class SiteSelector {
 
   std::map<SiteId, Site> sites_;
   std::optional<proto::BrainAnnouncement> announcement_;
-  bool has_zone_ = false;
+  std::string zone_;
   std::optional<BrainTime> next_offer_time_;
   std::size_t offer_index_ = 0;
 };

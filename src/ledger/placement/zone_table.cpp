@@ -76,7 +76,7 @@ std::size_t ZoneTable::add_zone(BrainTime now, std::string_view name) {
 
 void ZoneTable::reset_totals(BrainTime now) {
   for (ZoneView& zone : zones_) {
-    zone.totals = zone.joined_totals = {};
+    zone.totals = zone.listed_totals = zone.joined_totals = {};
     zone.demand_hz = zone.allotted_hz = 0;
     zone.placed_count = 0;
     zone.is_allowed &= zone.is_home || now - zone.last_brain_time < kEmptyZoneLifetime ||

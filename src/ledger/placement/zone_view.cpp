@@ -30,11 +30,6 @@ BrainTotals& BrainTotals::operator+=(const BrainTotals& other) {
   return *this;
 }
 
-BrainTotals BrainTotals::operator-(const BrainTotals& other) const {
-  return {brain_count - other.brain_count, capacity_hz - other.capacity_hz,
-          other_demand_hz - other.other_demand_hz, share_hz - other.share_hz};
-}
-
 double BrainTotals::compute_available_hz(double load) const {
   return std::max(load * capacity_hz - other_demand_hz, load * share_hz);
 }

@@ -24,7 +24,6 @@ struct BrainTotals {
   double share_hz = 0;         // The part of capacity_hz to which the site is entitled.
 
   BrainTotals& operator+=(const BrainTotals& other);
-  BrainTotals operator-(const BrainTotals& other) const;
   // The site's demand that fits at `load`: what other sites leave, or its share if that is more.
   [[nodiscard]] double compute_available_hz(double load) const;
 };
@@ -57,7 +56,9 @@ struct ZoneView {
   bool has_joined_brains = false;  // Now, or earlier in this term.
   BrainTime last_brain_time;       // When the zone last had a brain in the directory.
   BrainTotals totals;
-  BrainTotals joined_totals;   // The part of `totals` that is on joined brains.
+  // The same brains in two parts, at BrainView::get_rated_capacity_hz().
+  BrainTotals listed_totals;
+  BrainTotals joined_totals;
   double demand_hz = 0;        // Of all sites, as reported.
   Duration round_trip{};       // The mean over the brains; 0 until measured.
   int placed_count = 0;        // This site's robots whose owner is in the zone.
@@ -70,6 +71,12 @@ struct ZoneView {
   bool is_lossy = false;  // Its link loses packets, so it is used only to prevent shedding.
 
   [[nodiscard]] bool is_evacuating() const { return is_lossy && allotted_hz <= 0; }
+  [[nodiscard]] bool has_spare_capacity() const {
+    return allotted_hz < totals.compute_available_hz(kZoneFillLoad);
+  }
+  [[nodiscard]] double get_rated_capacity_hz() const {
+    return listed_totals.capacity_hz + joined_totals.capacity_hz;
+  }
   // The zone's load once it carries allotted_hz.
   [[nodiscard]] double get_allotted_load() const {
     return totals.capacity_hz > 0 ? (allotted_hz + totals.other_demand_hz) / totals.capacity_hz : 0;

@@ -16,6 +16,11 @@ raft::Options make_raft_options(const NodeContext& context, const SiteConfig& si
   return {.group_id = site.group_id, .member_id = context.brain_id, .seed_members = site.replicas};
 }
 
+bool is_in_home_zone(const NodeContext& context, const SiteConfig& site) {
+  const BrainConfig* brain = context.config->find_brain(context.brain_id);
+  return brain != nullptr && brain->zone == site.home_zone;
+}
+
 raft::StoredState load_raft_state(ReplicaStore& store, const raft::HardState& replacement_state) {
   raft::StoredState state = store.load_stored_state();
   if (state.hard_state.term() == 0 && replacement_state.term() != 0) {
@@ -55,7 +60,9 @@ Replica::Replica(BrainTime now, NodeContext& context, const SiteConfig& site,
       service_host_(std::make_unique<ServiceHost>(context, site.id, store_, raft_)),
       snapshot_sender_(context, store_),
       snapshot_receiver_(context, site.id, store_),
-      interval_start_index_(store_.load_stored_state().compacted.index) {}
+      interval_start_index_(store_.load_stored_state().compacted.index) {
+  raft_.set_preferred_leader(is_in_home_zone(context, site));
+}
 
 void Replica::handle_item(BrainTime now, BrainId sender_id, proto::PeerItem& item) {
   // Both are requested again. Appends need no limit here, because max_inflight_bytes is one.
@@ -103,6 +110,7 @@ void Replica::handle_sync_completion(BrainTime now, const SyncCompletion& comple
 
 void Replica::update_config(BrainTime now) {
   modify_raft().set_seed_members(context_.config->find_site(site_id_)->replicas);
+  raft_.set_preferred_leader(is_in_home_zone(context_, *context_.config->find_site(site_id_)));
   service_host_->update_config(now);
 }
 

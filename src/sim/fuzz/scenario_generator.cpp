@@ -201,7 +201,7 @@ constexpr std::array kStages = {
     &draw_retention,     &draw_zones,       &draw_link_limits,
     &draw_decoding,      &draw_video,       &draw_pool,
     &draw_policy_state,  &draw_host_stalls, &draw_rollouts,
-    &draw_takeovers,     &draw_cellular,
+    &draw_takeovers,     &draw_cellular,    &draw_slow_machines,
 };
 
 }  // namespace

@@ -55,6 +55,7 @@ void ZoneHarness::send_reports() {
     report.set_demand_hz(report.site_demand_hz() + report.other_site_demand_hz());
     report.set_active_robot_count(static_cast<std::uint32_t>(report.demand_hz() / 10));
     report.set_round_trip_us(static_cast<std::uint32_t>(brain.round_trip / 1us));
+    report.set_stall_fraction(brain.stall_fraction);
     report.set_site_share(brain.site_share);
     if (brain_id.value > kHomeBrainCount) {
       proto::BrainAnnouncement& announcement = *report.mutable_announcement();

@@ -27,6 +27,7 @@ class ZoneHarness : public testing::Test {
     float site_share = 1;
     Duration reply_age{};
     double report_loss = 0;
+    float stall_fraction = 0;
   };
 
   ZoneHarness();

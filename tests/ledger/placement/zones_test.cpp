@@ -200,10 +200,20 @@ TEST_F(ZonesTest, DepartedBrainsAreForgotten) {
 
 TEST_F(ZonesTest, OfferIsAcceptedOnlyInAShortage) {
   run_for(20s);
-  EXPECT_FALSE(placement.handle_capacity_offer(now).needs_brain());
+  EXPECT_FALSE(placement.handle_capacity_offer(now, "region").needs_brain());
   robot_demand_hz = 6;
   run_for(20s);
-  EXPECT_TRUE(placement.handle_capacity_offer(now).needs_brain());
+  EXPECT_TRUE(placement.handle_capacity_offer(now, "region").needs_brain());
+}
+
+TEST_F(ZonesTest, OfferFromAnEvacuatedZoneIsDeclined) {
+  join_brains({"region", 30ms}, 4);
+  robot_demand_hz = 6;
+  run_for(20s);
+  black_hole_zones = {"region"};
+  run_for(10s);
+  EXPECT_FALSE(placement.handle_capacity_offer(now, "region").needs_brain());
+  EXPECT_TRUE(placement.handle_capacity_offer(now, "other_region").needs_brain());
 }
 
 ClusterConfig make_many_sites_config(std::uint32_t site_count) {

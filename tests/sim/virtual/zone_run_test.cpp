@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "sim/checker/checker.h"
@@ -52,6 +53,17 @@ TEST(ZoneRunTest, SiteKeepsPickingWithoutItsWan) {
   EXPECT_GT(metrics.failover_p50_ms, 0);
   EXPECT_GT(metrics.worst_site_pick_rate_fraction, 0.6);
   EXPECT_EQ(metrics.mean_brain_count, 6);
+}
+
+TEST(ZoneRunTest, ArmsLeaveBrainsThatPauseRepeatedly) {
+  std::string faults;
+  for (int index = 0; index < 50; ++index) {
+    faults +=
+        fmt::format("{{at_s = {}, kind = 'brain_pause', target = 'zone:edge', duration_s = 0.05}},",
+                    index / 5.0);
+  }
+  EXPECT_GT(measure_zoned_run(make_zoned_scenario("")).home_zone_fraction, 0.6);
+  EXPECT_LT(measure_zoned_run(make_zoned_scenario(faults)).home_zone_fraction, 0.5);
 }
 
 TEST(ZoneRunTest, PreemptedBrainsNeverReturn) {
