@@ -85,5 +85,5 @@ and 91% of its picks (80%); failovers took 623 ms at p99 (650); and 407 workers 
 
 | Miss | Trace |
 |---|---|
-| Rate | The site `south` sent no chunk to the cloud for 112 s, and ran at 6.2 Hz. It used the cloud as soon as its leader was killed. Virtual time had never shown that |
+| Rate | The site `south` sent no chunk to the cloud for 112 s, and ran at 6.2 Hz. It used the cloud as soon as its leader was killed. The cause was [in the simulator](../bugs/0.5.0/bug_relay_holds_wan_frames.md) |
 | Fallback | Without a roaming gap or scene change in the 1.3 s before, all of it began within 2 s of the two `wan_degrade` faults: 643 ticks after the loss of 30%, and 622 after the limit on packet size |

@@ -64,9 +64,13 @@ void RelayPool::add_brain(const BrainStartEvent& event) {
 
 void RelayPool::share_wan_queues(ControlSubscriber& control) {
   const std::lock_guard lock(mutex_);
-  timeline_origin_ = read_boot_clock() - control.get_time();
   control.add_wan_usage(wan_.take_usage());
-  wan_.raise_idle_times(control.get_wan_idle_times());
+  WanQueueTimes idle_times = control.get_wan_idle_times();
+  const Duration timeline_origin = read_boot_clock() - control.get_time();
+  for (Duration& idle_time : idle_times) {
+    idle_time += timeline_origin;
+  }
+  wan_.raise_idle_times(idle_times);
 }
 
 std::optional<Duration> RelayPool::route_frame(std::uint32_t sender, std::uint32_t receiver,
@@ -75,8 +79,8 @@ std::optional<Duration> RelayPool::route_frame(std::uint32_t sender, std::uint32
   if (partitions_.blocks_peer_message(sender, receiver)) {
     return std::nullopt;
   }
-  return wan_.forward_message(read_boot_clock() - timeline_origin_, wan_.get_zone(sender),
-                              wan_.get_zone(receiver), byte_count, random_);
+  return wan_.forward_message(read_boot_clock(), wan_.get_zone(sender), wan_.get_zone(receiver),
+                              byte_count, random_);
 }
 
 }  // namespace fleetbrain::sim

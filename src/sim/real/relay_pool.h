@@ -25,17 +25,17 @@ class RelayPool {
   void add_brain(const BrainStartEvent& event);
   // Exchanges the state of the WAN's queues.
   void share_wan_queues(ControlSubscriber& control);
-
- private:
+  // See PeerRelay::Options.
   std::optional<Duration> route_frame(std::uint32_t sender, std::uint32_t receiver,
                                       std::size_t byte_count);
 
+ private:
   const Scenario& scenario_;
-  std::mutex mutex_;  // Guards the next four members.
+  std::mutex mutex_;  // Guards the next three members.
   PartitionSet partitions_;
+  // On the boot clock: frames arrive before the run's timeline is known, which can step back.
   WanEmulator wan_;
   Random random_;
-  Duration timeline_origin_ = read_boot_clock();
   std::deque<EventLoop> loops_;
   std::deque<PeerRelay> relays_;
   std::vector<std::jthread> threads_;
