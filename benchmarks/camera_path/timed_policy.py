@@ -45,14 +45,17 @@ def main() -> None:
     # Columns: start_s, end_s, batch_size, wrong_image_count.
     log = np.memmap(f"{sys.argv[2]}/calls-{os.getpid()}", np.float64, "w+", shape=(1 << 18, 4))
     rows = itertools.cycle(range(len(log)))
+    previous_call = 0.0, 0.0, 0, 0
 
     def compute_chunks(batch: list[Observation]) -> list[Chunk] | list[None]:
+        nonlocal previous_call
         start_s = time.clock_gettime(time.CLOCK_BOOTTIME)
+        log[next(rows)] = previous_call  # After the wait, this would count as the worker's time.
         is_example = not batch[0].tensors
         wrong_count = 0 if is_example else sum(map(count_wrong_images, batch))
         chunks: list[Chunk] | list[None] = [None] if is_example else plan_chunks(batch)
         time.sleep(max(0, start_s + batch_s - time.clock_gettime(time.CLOCK_BOOTTIME)))
-        log[next(rows)] = start_s, time.clock_gettime(time.CLOCK_BOOTTIME), len(batch), wrong_count
+        previous_call = start_s, time.clock_gettime(time.CLOCK_BOOTTIME), len(batch), wrong_count
         return chunks
 
     ctypes.CDLL(None).prctl(PR_SET_TIMERSLACK, 1000)

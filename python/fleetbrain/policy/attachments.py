@@ -53,7 +53,7 @@ def convert_outputs(chunk: Chunk) -> dict[str, Samples]:
 
 
 def convert_state(chunk: Chunk) -> bytes:
-    if not isinstance(chunk.state, bytes | bytearray):
+    if not isinstance(chunk.state, (bytes, bytearray)):
         raise TypeError(f"Chunk.state is {type(chunk.state).__name__}, expected bytes")
     if len(chunk.state) > MAX_STATE_BYTES:
         raise ValueError(f"Chunk.state has {len(chunk.state)} bytes, "

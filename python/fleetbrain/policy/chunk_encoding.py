@@ -1,9 +1,11 @@
 """Validates a policy's results, and converts them for the reply to the brain."""
 
-from typing import Any, NamedTuple, get_args
+import functools
+import json
+from typing import NamedTuple, get_args
 
 import numpy as np
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import ArrayLike
 
 from fleetbrain.policy.attachments import convert_outputs, convert_state
 from fleetbrain.policy.values import ActionChunk, ActionKind, Chunk, Joint
@@ -13,24 +15,34 @@ MIN_STEP_S = 1e-6
 MAX_STEP_S = 60.0
 MAX_ERROR_LENGTH = 200
 ACTION_KINDS = get_args(ActionKind)
+FLOAT32 = np.dtype("<f4")
 
 
 class EncodedChunk(NamedTuple):
-    description: tuple[Any, ...] | None
+    description: str | None  # JSON.
     data: bytes
     error: str = ""  # Why there is no chunk.
     has_raised: bool = False
 
 
-def convert_rows(name: str, values: ArrayLike, column_count: int) -> NDArray[np.float32]:
-    array: NDArray[np.float32] = np.asarray(values, "<f4")
+def convert_rows(name: str, values: ArrayLike, column_count: int) -> tuple[int, bytes]:
+    """Returns the row count and the data."""
+    array = np.asarray(values, FLOAT32)
     if array.shape[1:] != (column_count,) or not 1 <= len(array) <= MAX_WAYPOINT_COUNT:
         raise ValueError(f"{name} has shape {array.shape}, "
                          f"expected (1 to {MAX_WAYPOINT_COUNT}, {column_count})")
-    # Counting is several times faster than ndarray.all for a small array.
-    if np.count_nonzero(np.isfinite(array)) < array.size:
+    data = array.tobytes()
+    # The high byte of a value that is not finite is 0x7F or 0xFF. The search avoids NumPy's
+    # functions, which are slow on the cold caches that follow a model's call.
+    high_bytes = data[3::4]
+    if (0x7F in high_bytes or 0xFF in high_bytes) and not np.isfinite(array).all():
         raise ValueError(f"{name} has a value that is not finite")
-    return array
+    return len(array), data
+
+
+@functools.lru_cache
+def describe_waypoints(step_s: float, row_count: int, has_velocities: bool) -> str:
+    return json.dumps((step_s, row_count, has_velocities))
 
 
 def encode_error(error: Exception, has_raised: bool) -> EncodedChunk:
@@ -52,25 +64,26 @@ class ChunkEncoder:
         if not MIN_STEP_S <= chunk.step_s <= MAX_STEP_S:
             raise ValueError(f"Chunk.step_s={chunk.step_s}, expected {MIN_STEP_S} to {MAX_STEP_S}")
         columns = self.convert_columns(chunk) if isinstance(chunk, ActionChunk) else None
-        rows = (convert_rows("Chunk.positions", chunk.positions, self.joint_count)
-                if columns is None else convert_rows("actions", chunk.positions, len(columns)))
-        data = rows.tobytes()
+        column_count = self.joint_count if columns is None else len(columns)
+        row_count, data = convert_rows("Chunk.positions" if columns is None else "actions",
+                                       chunk.positions, column_count)
         if chunk.velocities is not None:
-            velocities = convert_rows("Chunk.velocities", chunk.velocities, rows.shape[1])
-            if len(velocities) != len(rows):
-                raise ValueError(f"Chunk has {len(velocities)} rows of velocities "
-                                 f"for {len(rows)} rows of positions")
-            data += velocities.tobytes()
-        description: tuple[Any, ...] = (float(chunk.step_s), len(rows),
-                                        chunk.velocities is not None)
+            velocity_row_count, velocity_data = convert_rows("Chunk.velocities", chunk.velocities,
+                                                             column_count)
+            if velocity_row_count != row_count:
+                raise ValueError(f"Chunk has {velocity_row_count} rows of velocities "
+                                 f"for {row_count} rows of positions")
+            data += velocity_data
+        waypoints = float(chunk.step_s), row_count, chunk.velocities is not None
         outputs = convert_outputs(chunk) if chunk.outputs else {}
         state = convert_state(chunk)
-        if outputs or state or columns is not None:
-            if not self.accepts_attachments:
-                raise ValueError("outputs, a state and actions need a brain of 0.5.0 or later")
-            description += ({"outputs": outputs, "state_bytes": len(state)},)
-            description += () if columns is None else (columns,)
-        return EncodedChunk(description, data + state)
+        if not outputs and not state and columns is None:
+            return EncodedChunk(describe_waypoints(*waypoints), data)
+        if not self.accepts_attachments:
+            raise ValueError("outputs, a state and actions need a brain of 0.5.0 or later")
+        description = (*waypoints, {"outputs": outputs, "state_bytes": len(state)},
+                       *([] if columns is None else [columns]))
+        return EncodedChunk(json.dumps(description), data + state)
 
     def convert_columns(self, chunk: ActionChunk) -> list[tuple[int, int]]:
         """Returns each column's joint index and kind."""

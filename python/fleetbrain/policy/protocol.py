@@ -12,13 +12,15 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fleetbrain.policy.chunk_encoding import EncodedChunk
+from fleetbrain.policy.chunk_encoding import FLOAT32, EncodedChunk
 from fleetbrain.policy.values import (
     Batch, Joint, Observation, PickState, Plan, Purpose, Task, split_rows)
 
 VERSION = 1
 PREFIX = struct.Struct("<III")
 DESCRIPTOR = struct.Struct("i")
+CONTROL_SIZE = socket.CMSG_SPACE(DESCRIPTOR.size)
+JSON_DECODER = json.JSONDecoder()
 
 Buffer = NDArray[np.uint8]
 
@@ -34,11 +36,11 @@ class Connection:
         self.stream = stream
         self.mappings: dict[int, mmap.mmap] = {}
         # Each array in a buffer refers to its owner, which therefore lives as long as any of them.
-        self.owners: weakref.WeakValueDictionary[int, Buffer] = weakref.WeakValueDictionary()
+        self.owners: dict[int, weakref.ref[Buffer]] = {}
 
-    def receive_bytes(self, size: int) -> Buffer:
-        buffer = np.empty(size, np.uint8)
-        remainder = buffer.data
+    def receive_bytes(self, size: int) -> bytearray:
+        buffer = bytearray(size)
+        remainder = memoryview(buffer)
         while remainder:
             received_size = self.stream.recv_into(remainder, 0, socket.MSG_WAITALL)
             if received_size == 0:
@@ -46,16 +48,16 @@ class Connection:
             remainder = remainder[received_size:]
         return buffer
 
-    def receive_request(self) -> tuple[dict[str, Any], Buffer]:
-        prefix, controls, _, _ = self.stream.recvmsg(
-            PREFIX.size, socket.CMSG_SPACE(DESCRIPTOR.size), socket.MSG_CMSG_CLOEXEC)
+    def receive_request(self) -> tuple[dict[str, Any], bytearray]:
+        prefix, controls, _, _ = self.stream.recvmsg(PREFIX.size, CONTROL_SIZE,
+                                                     socket.MSG_CMSG_CLOEXEC)
         if len(prefix) < PREFIX.size:
-            prefix += self.receive_bytes(PREFIX.size - len(prefix)).tobytes()
+            prefix += self.receive_bytes(PREFIX.size - len(prefix))
         version, data_size, header_size = PREFIX.unpack(prefix)
         if version != VERSION:
             raise ValueError(f"the brain uses protocol version {version}, expected {VERSION}")
         body = self.receive_bytes(data_size + header_size)
-        header = json.loads(body[data_size:].tobytes())
+        header, _ = JSON_DECODER.raw_decode(body[data_size:].decode())
         for _, _, control_data in controls:
             descriptor, = DESCRIPTOR.unpack(control_data)
             self.mappings[header["buffer_index"]] = mmap.mmap(descriptor, 0)
@@ -64,20 +66,26 @@ class Connection:
 
     def open_buffer(self, buffer_index: int) -> Buffer:
         """The brain does not write the buffer again while a view of the result exists."""
-        owner = self.owners[buffer_index] = np.frombuffer(self.mappings[buffer_index], np.uint8)
+        owner = np.frombuffer(self.mappings[buffer_index], np.uint8)
+        self.owners[buffer_index] = weakref.ref(owner)
         return owner
 
-    def send_reply(self, header: dict[str, Any], data: bytes = b"") -> None:
-        text = json.dumps(header).encode()
-        self.stream.sendall(PREFIX.pack(VERSION, len(data), len(text)) + data + text)
+    def send_message(self, header_text: str, data: bytes) -> None:
+        header = header_text.encode()
+        self.stream.sendall(PREFIX.pack(VERSION, len(data), len(header)) + data + header)
+
+    def send_reply(self, header: dict[str, Any]) -> None:
+        self.send_message(json.dumps(header), b"")
 
     def send_chunks(self, chunks: Sequence[EncodedChunk], refresh_duration_s: float = 0) -> None:
-        faults = [(index, chunk.has_raised, chunk.error)
-                  for index, chunk in enumerate(chunks) if chunk.description is None]
-        self.send_reply({"chunks": [chunk.description for chunk in chunks], "faults": faults,
-                         "refresh_duration_s": refresh_duration_s,
-                         "retained_buffer_mask": sum(1 << index for index in self.owners)},
-                        b"".join(chunk.data for chunk in chunks))
+        descriptions = ",".join([chunk.description or "null" for chunk in chunks])
+        faults = ",".join([json.dumps((index, chunk.has_raised, chunk.error))
+                           for index, chunk in enumerate(chunks) if chunk.description is None])
+        mask = sum([1 << index for index, owner in self.owners.items() if owner() is not None])
+        self.send_message(f'{{"chunks":[{descriptions}],"faults":[{faults}],'
+                          f'"refresh_duration_s":{refresh_duration_s},'
+                          f'"retained_buffer_mask":{mask}}}',
+                          b"".join([chunk.data for chunk in chunks]))
 
 
 class BatchRequest:
@@ -112,24 +120,24 @@ class BatchRequest:
         return batch
 
 
-def decode_tensor(fields: list[Any], data: Buffer) -> Any:
+def decode_tensor(fields: list[Any], data: bytearray) -> Any:
     _, dtype, shape, start, size = fields
-    return np.ndarray(shape, dtype, data, start) if dtype else data[start:start + size].tobytes()
+    return np.ndarray(shape, dtype, data, start) if dtype else bytes(data[start:start + size])
 
 
-def decode_plan(fields: list[Any], data: Buffer, joint_count: int) -> Plan:
+def decode_plan(fields: list[Any], data: bytearray, joint_count: int) -> Plan:
     step_ns, row_count, has_velocities, offset = fields
     arrays: NDArray[np.float32] = np.ndarray(
-        (1 + has_velocities, row_count, joint_count), "<f4", data, offset)
+        (1 + has_velocities, row_count, joint_count), FLOAT32, data, offset)
     return Plan(arrays[0], step_ns / 1e9, arrays[1] if has_velocities else None)
 
 
-def decode_context(fields: list[Any], data: Buffer, observation: Observation) -> None:
+def decode_context(fields: list[Any], data: bytearray, observation: Observation) -> None:
     (observation.sequence, time_ns, observation.scene_version, attempt, pick_state, is_calibration,
      state_offset, state_size, observation.cache_use) = fields
     observation.observation_time_s = time_ns / 1e9
     if state_size:
-        observation.state = data[state_offset:state_offset + state_size].tobytes()
+        observation.state = bytes(data[state_offset:state_offset + state_size])
     if is_calibration:
         observation.purpose = Purpose.CALIBRATION
     if observation.task:
@@ -137,10 +145,10 @@ def decode_context(fields: list[Any], data: Buffer, observation: Observation) ->
         observation.task.pick_state = PickState(pick_state)
 
 
-def decode_observation(fields: list[Any], plan_fields: list[Any] | None, data: Buffer,
+def decode_observation(fields: list[Any], plan_fields: list[Any] | None, data: bytearray,
                        shared_arrays: list[NDArray[Any]], joints: tuple[Joint, ...]) -> Observation:
     site_id, robot_id, delay_ns, horizon_ns, step_ns, row_count, offset, task, tensors = fields
-    rows: NDArray[np.float32] = np.ndarray((2 + 2 * row_count, len(joints)), "<f4", data, offset)
+    rows: NDArray[np.float32] = np.ndarray((2 + 2 * row_count, len(joints)), FLOAT32, data, offset)
     return Observation(
         site_id, robot_id, joints, rows[0], rows[1],
         {tensor[0]: shared_arrays[tensor[1]] if len(tensor) == 2 else decode_tensor(tensor, data)

@@ -89,7 +89,7 @@ class Worker:
             self.caches.open_caches(batch)
         chunks = self.compute_chunks(batch)
         self.success_duration_s = time.monotonic() - start_time
-        if not isinstance(chunks, Sized):
+        if not isinstance(chunks, (list, Sized)):
             raise TypeError(f"the policy returned {type(chunks).__name__}, "
                             "expected a list with one Chunk or None for each observation")
         if len(chunks) != batch_size:
@@ -275,8 +275,11 @@ def serve_policy(compute_chunks: PolicyFunction, example_tensors: Mapping[str, A
                     connection.send_reply({"type": "progress"})
             connection.send_chunks([])
             while True:
-                chunks = worker.run_batch(protocol.BatchRequest(connection))
+                request = protocol.BatchRequest(connection)
+                chunks = worker.run_batch(request)
                 connection.send_chunks(chunks, caches.refresh_duration_s if caches else 0)
+                # They are freed while the brain chooses the next batch.
+                del request, chunks
         except protocol.ConnectionClosedError:
             return
         except Exception:

@@ -114,13 +114,13 @@ def exchange_messages(connection: protocol.Connection, path: FilePath,
     for entry in pair_messages(messages):
         for message in (entry.picture, entry.request, entry.chunk):
             send_message(message)
-        if (fidelity := int(connection.receive_bytes(1)[0])) == NO_INPUT:
+        if (fidelity := connection.receive_bytes(1)[0]) == NO_INPUT:
             continue
         batch_request = protocol.BatchRequest(connection)
         [chunk] = compute_chunks(batch_request.decode_batch(range(1), joints))
         connection.send_chunks([encoder.convert_chunk(chunk)])
-        [size] = SIZE_PREFIX.unpack(connection.receive_bytes(SIZE_PREFIX.size).tobytes())
-        reply = entry.chunk.FromString(connection.receive_bytes(size).tobytes())
+        [size] = SIZE_PREFIX.unpack(connection.receive_bytes(SIZE_PREFIX.size))
+        reply = entry.chunk.FromString(bytes(connection.receive_bytes(size)))
         yield (Exchange(entry.chunk.sequence, entry.time_ns,
                         batch_request.decode_batch(range(1), joints)[0], decode_chunk(entry.chunk),
                         fidelity == EXACT_INPUT, entry.chunk.model_version.decode()),

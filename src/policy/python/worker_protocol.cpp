@@ -31,30 +31,78 @@ std::string_view get_raw_bytes(const std::vector<float>& values) {
   return {reinterpret_cast<const char*>(values.data()), values.size() * sizeof(float)};
 }
 
-// A robot chooses its task id and tensor names, so they may not be UTF-8.
-void finish_message(const json& header, std::string& message) {
-  const std::string text = header.dump(-1, ' ', false, json::error_handler_t::replace);
+void finish_message(std::string_view header, std::string& message) {
   std::string prefix;
   append_fields(prefix, kVersion, static_cast<std::uint32_t>(message.size() - kPrefixBytes),
-                static_cast<std::uint32_t>(text.size()));
-  message.replace(0, kPrefixBytes, prefix).append(text);
+                static_cast<std::uint32_t>(header.size()));
+  message.replace(0, kPrefixBytes, prefix).append(header);
 }
 
-// Returns [name, type, shape, offset, size], or [name, index] of one of the batch's stacks.
-json encode_tensor(const Tensor& tensor, const StagedBatch* staged_batch, std::string& message) {
+// Writes a batch's header without a tree, because the accelerator waits meanwhile. Each value is
+// followed by a comma, which close_container removes.
+class HeaderWriter {
+ public:
+  void append_text(std::string_view text) { text_ += text; }
+  void append_values(const auto&... values) { ((append_value(values), text_ += ','), ...); }
+  void append_array(const auto&... values) {
+    text_ += '[';
+    append_values(values...);
+    close_container();
+  }
+  void close_container(std::string_view ending = "],") {
+    text_.resize(text_.size() - (text_.ends_with(',') ? 1 : 0));
+    text_ += ending;
+  }
+  [[nodiscard]] std::string_view get_text() const { return text_; }
+
+ private:
+  void append_value(std::nullptr_t) { text_ += "null"; }
+  void append_value(std::integral auto value) {
+    if constexpr (std::is_same_v<decltype(value), bool>) {
+      text_ += value ? "true" : "false";
+    } else {
+      text_ += std::to_string(value);
+    }
+  }
+  // A robot chooses its task id and tensor names, so they may not be UTF-8.
+  void append_value(std::string_view value) {
+    const bool is_plain = std::ranges::all_of(value, [](unsigned char code) {
+      return code >= ' ' && code <= '~' && code != '"' && code != '\\';
+    });
+    if (is_plain) {
+      text_.append(1, '"').append(value).append(1, '"');
+    } else {
+      text_ += json(value).dump(-1, ' ', false, json::error_handler_t::replace);
+    }
+  }
+  void append_value(const std::vector<std::uint32_t>& shape) {
+    text_ += '[';
+    for (const std::uint32_t size : shape) {
+      append_values(size);
+    }
+    close_container("]");
+  }
+
+  std::string text_;
+};
+
+// Writes [name, type, shape, offset, size], or [name, index] of one of the batch's stacks.
+void encode_tensor(const Tensor& tensor, const StagedBatch* staged_batch, HeaderWriter& header,
+                   std::string& message) {
   if (staged_batch == nullptr || tensor.element_type == ElementType::kOpaque) {
-    return json::array({tensor.name, get_numpy_type(tensor.element_type).type_string, tensor.shape,
-                        append_data(tensor.data, message), tensor.data.size()});
+    return header.append_array(tensor.name, get_numpy_type(tensor.element_type).type_string,
+                               tensor.shape, append_data(tensor.data, message), tensor.data.size());
   }
   const auto stack = std::ranges::find_if(staged_batch->tensors, [&](const StackedTensor& entry) {
     return entry.format.name == tensor.name;
   });
-  return json::array({tensor.name, stack - staged_batch->tensors.begin()});
+  header.append_array(tensor.name, stack - staged_batch->tensors.begin());
 }
 
 // The joint values are one matrix: the measured positions and velocities, then the committed
 // positions, then the committed velocities.
-json encode_input(const PolicyInput& input, const StagedBatch* staged_batch, std::string& message) {
+void encode_input(const PolicyInput& input, const StagedBatch* staged_batch, HeaderWriter& header,
+                  std::string& message) {
   const Trajectory& committed = input.committed_motion;
   CHECK(input.joint_velocities.size() == input.joint_positions.size() &&
         committed.velocities.size() == committed.positions.size());
@@ -62,42 +110,48 @@ json encode_input(const PolicyInput& input, const StagedBatch* staged_batch, std
   message += get_raw_bytes(input.joint_velocities);
   message += get_raw_bytes(committed.positions);
   message += get_raw_bytes(committed.velocities);
-  json tensors = json::array();
-  for (const Tensor& tensor : input.get_tensors()) {
-    tensors.push_back(encode_tensor(tensor, staged_batch, message));
-  }
-  json task;
+  header.append_text("[");
+  header.append_values(input.site_id.value, input.robot_id.value, input.delay.count(),
+                       input.horizon.count(), committed.step.count(),
+                       committed.positions.size() / input.joint_positions.size(), joint_offset);
   if (input.task) {
-    task = json::array({input.task->id, input.task->payload, input.task->has_permit});
+    header.append_array(input.task->id, input.task->payload, input.task->has_permit);
+  } else {
+    header.append_values(nullptr);
   }
-  return json::array({input.site_id.value, input.robot_id.value, input.delay.count(),
-                      input.horizon.count(), committed.step.count(),
-                      committed.positions.size() / input.joint_positions.size(), joint_offset,
-                      std::move(task), std::move(tensors)});
+  header.append_text("[");
+  for (const Tensor& tensor : input.get_tensors()) {
+    encode_tensor(tensor, staged_batch, header, message);
+  }
+  header.close_container("]],");
 }
 
-// Returns null, or [step_ns, waypoint_count, has_velocities, offset].
-json encode_plan(const Trajectory& plan, std::size_t joint_count, std::string& message) {
+// Writes null, or [step_ns, waypoint_count, has_velocities, offset].
+void encode_plan(const Trajectory& plan, std::size_t joint_count, HeaderWriter& header,
+                 std::string& message) {
   if (plan.positions.empty()) {
-    return nullptr;
+    return header.append_values(nullptr);
   }
   CHECK(plan.velocities.empty() || plan.velocities.size() == plan.positions.size());
   const std::size_t offset = append_data(get_raw_bytes(plan.positions), message);
   message += get_raw_bytes(plan.velocities);
-  return json::array(
-      {plan.step.count(), plan.positions.size() / joint_count, !plan.velocities.empty(), offset});
+  header.append_array(plan.step.count(), plan.positions.size() / joint_count,
+                      !plan.velocities.empty(), offset);
 }
 
-// Workers before 0.5.0 accept no further element in the result of encode_input.
-json encode_context(const PolicyInput& input, std::string& message) {
-  json cache;
+// Workers before 0.5.0 accept no further element in the array of encode_input.
+void encode_context(const PolicyInput& input, HeaderWriter& header, std::string& message) {
+  header.append_text("[");
+  header.append_values(input.sequence.value, to_nanoseconds(input.observation_time),
+                       input.scene_version, input.task ? input.task->attempt : 0,
+                       static_cast<int>(input.task ? input.task->pick_state : PickState::kIdle),
+                       input.is_calibration, append_data(input.state, message), input.state.size());
   if (input.cache && !input.is_calibration) {
-    cache = json::array({input.cache->id, input.cache->slot_index, input.cache->needs_refresh});
+    header.append_array(input.cache->id, input.cache->slot_index, input.cache->needs_refresh);
+  } else {
+    header.append_values(nullptr);
   }
-  return json::array({input.sequence.value, to_nanoseconds(input.observation_time),
-                      input.scene_version, input.task ? input.task->attempt : 0,
-                      input.task ? input.task->pick_state : PickState::kIdle, input.is_calibration,
-                      append_data(input.state, message), input.state.size(), std::move(cache)});
+  header.close_container();
 }
 
 Result<> consume_values(std::string_view& data, std::size_t count, std::vector<float>& output) {
@@ -212,28 +266,38 @@ void encode_warm_up(const ClusterConfig& config, Duration batch_timeout, std::st
                        {"has_refresh", cache->refresh_rate_hz > 0},
                        {"idle_timeout_s", 2 * to_seconds(get_cache_idle_timeout(config.control))}};
   }
-  finish_message(header, message);
+  finish_message(header.dump(-1, ' ', false, json::error_handler_t::replace), message);
 }
 
 void encode_batch(std::span<const PolicyInput> inputs, std::span<const std::size_t> input_indices,
                   const StagedBatch* staged_batch, std::string& message) {
   message.assign(kPrefixBytes, 0);
-  json header{{"type", "batch"}, {"observations", json::array()}};
+  HeaderWriter header;
+  header.append_text(R"({"type":"batch",)");
+  const auto append_list = [&](std::string_view key, const auto& elements, const auto& encode) {
+    header.append_text(key);
+    header.append_text(":[");
+    std::ranges::for_each(elements, encode);
+    header.close_container();
+  };
   if (staged_batch != nullptr) {
-    header["buffer_index"] = staged_batch->buffer_index;
-    for (const StackedTensor& stack : staged_batch->tensors) {
-      header["stacks"].push_back(json::array({get_numpy_type(stack.format.element_type).type_string,
-                                              stack.format.shape, stack.offset}));
-    }
+    header.append_text(R"("buffer_index":)");
+    header.append_values(staged_batch->buffer_index);
+    append_list(R"("stacks")", staged_batch->tensors, [&](const StackedTensor& stack) {
+      header.append_array(get_numpy_type(stack.format.element_type).type_string, stack.format.shape,
+                          stack.offset);
+    });
   }
-  for (const std::size_t index : input_indices) {
-    const PolicyInput& input = inputs[index];
-    header["observations"].push_back(encode_input(input, staged_batch, message));
-    header["previous_plans"].push_back(
-        encode_plan(input.previous_plan, input.joint_positions.size(), message));
-    header["contexts"].push_back(encode_context(input, message));
-  }
-  finish_message(header, message);
+  append_list(R"("observations")", input_indices, [&](std::size_t index) {
+    encode_input(inputs[index], staged_batch, header, message);
+  });
+  append_list(R"("previous_plans")", input_indices, [&](std::size_t index) {
+    encode_plan(inputs[index].previous_plan, inputs[index].joint_positions.size(), header, message);
+  });
+  append_list(R"("contexts")", input_indices,
+              [&](std::size_t index) { encode_context(inputs[index], header, message); });
+  header.close_container("}");
+  finish_message(header.get_text(), message);
 }
 
 Result<MessageSizes> decode_prefix(std::string_view prefix) {
