@@ -2,8 +2,9 @@
 """Runs one brain with Python workers under arms that send three JPEG frames; prints one JSON line.
 
 The last --brain-cores cores of the affinity mask run the brain and its workers, and the others run
-the arms. The exit status is 1 if an image or an arm's final position was wrong. Build the targets
-fleetbrain and camera_load first.
+the arms. With --surge-arms, more arms join for the middle third of the measured time. The exit
+status is 1 if an image or an arm's final position was wrong. Build the targets fleetbrain and
+camera_load first.
 """
 
 import argparse
@@ -13,12 +14,16 @@ import resource
 import subprocess
 import sys
 import tempfile
+import time
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests/system"))
 from local_cluster import BINARY_DIRECTORY, SOURCE_DIRECTORY, LocalCluster  # noqa: E402
+
+RECOVERY_WINDOW_S = 0.5
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -26,6 +31,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--brain-checkout", type=Path, default=SOURCE_DIRECTORY,
                         help="a built checkout, for comparing releases")
     parser.add_argument("--arms", type=int, default=100)
+    parser.add_argument("--surge-arms", type=int, default=0)
     parser.add_argument("--size", default="224x224", help="WIDTHxHEIGHT")
     parser.add_argument("--request-bytes", type=int, default=30000)
     parser.add_argument("--clips", type=Path, nargs="+", default=[],
@@ -56,9 +62,29 @@ def write_frames(path: Path, arguments: argparse.Namespace) -> None:
                            stdout=file, check=True)
 
 
+def read_logs(directory: Path) -> list[Any]:
+    return [np.fromfile(path).reshape(-1, 4) for path in directory.glob("calls-*")]
+
+
+def summarize_surge(directory: Path, times_s: list[float]) -> dict[str, float]:
+    """`times_s` are the bounds of the intervals before, during and after the surge."""
+    calls = np.concatenate([log[log[:, 0] > 0] for log in read_logs(directory)])
+
+    def compute_rate(start_s: float, end_s: float) -> int:
+        request_count = calls[(calls[:, 0] >= start_s) & (calls[:, 0] < end_s), 2].sum()
+        return round(float(request_count) / (end_s - start_s))
+
+    report = {f"{name}_hz": compute_rate(*times_s[index:index + 2])
+              for index, name in enumerate(("before", "surge", "after"))}
+    slow_times_s = [time_s + RECOVERY_WINDOW_S - times_s[2]
+                    for time_s in np.arange(times_s[2], times_s[3] - RECOVERY_WINDOW_S, 0.1)
+                    if compute_rate(time_s, time_s + RECOVERY_WINDOW_S) < 0.9 * report["before_hz"]]
+    return {**report, "recovery_s": round(max(slow_times_s, default=0), 1)}
+
+
 def summarize_calls(directory: Path, start_s: float, end_s: float,
                     batch_ms: float) -> dict[str, float]:
-    logs = [np.fromfile(path).reshape(-1, 4) for path in directory.glob("calls-*")]
+    logs = read_logs(directory)
     measured = [log[(log[:, 0] >= start_s) & (log[:, 0] < end_s)] for log in logs]
     calls = np.concatenate(measured)
     gaps_ms = 1e3 * np.concatenate([log[1:, 0] - log[:-1, 1] for log in measured])
@@ -73,15 +99,33 @@ def summarize_calls(directory: Path, start_s: float, end_s: float,
 def measure_brain(cluster: LocalCluster, arguments: argparse.Namespace,
                   frames_path: Path) -> dict[str, float]:
     credentials = cluster.directory / "robots"
-    cluster.run_command("robot", "enroll", "north", f"0-{arguments.arms - 1}",
+    cluster.run_command("robot", "enroll", "north",
+                        f"0-{arguments.arms + arguments.surge_arms - 1}",
                         "--output-directory", credentials)
-    command = [BINARY_DIRECTORY / "camera_load", arguments.warm_up_s, arguments.duration_s,
-               *arguments.size.split("x"), arguments.request_bytes, frames_path,
-               *credentials.glob("*.toml")]
-    start_line, report_line = subprocess.check_output(list(map(str, command))).splitlines()
-    start_s = float(start_line)
-    return {**summarize_calls(cluster.directory, start_s, start_s + arguments.duration_s,
-                              arguments.batch_ms), **json.loads(report_line)}
+    paths = list(credentials.glob("*.toml"))
+
+    def make_command(warm_up_s: float, duration_s: float, arm_paths: list[Path]) -> list[str]:
+        return list(map(str, [BINARY_DIRECTORY / "camera_load", warm_up_s, duration_s,
+                              *arguments.size.split("x"), arguments.request_bytes, frames_path,
+                              *arm_paths]))
+
+    command = make_command(arguments.warm_up_s, arguments.duration_s, paths[:arguments.arms])
+    surge_report = {}
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+        assert process.stdout
+        start_s = float(process.stdout.readline())
+        end_s = start_s + arguments.duration_s
+        if arguments.surge_arms > 0:
+            third_s = arguments.duration_s / 3
+            time.sleep(max(0, start_s + third_s - time.clock_gettime(time.CLOCK_BOOTTIME)))
+            output = subprocess.check_output(make_command(0, third_s, paths[arguments.arms:]))
+            surge_start_s = float(output.splitlines()[0])
+        report = json.loads(process.stdout.readline())
+    if arguments.surge_arms > 0:
+        surge_report = summarize_surge(cluster.directory,
+                                       [start_s, surge_start_s, surge_start_s + third_s, end_s])
+    return {**summarize_calls(cluster.directory, start_s, end_s, arguments.batch_ms), **report,
+            **surge_report}
 
 
 def main() -> None:

@@ -17,6 +17,8 @@ class BatchPlans;
 
 // What a driver's packet handling allows, however fast the policy is.
 struct DriverLimits {
+  static constexpr Duration kMaxShedRetryTime = 1s;  // Half of P4's limit.
+
   double capacity_hz = std::numeric_limits<double>::infinity();  // Above 0.
   Duration read_delay{};  // How long a request can wait before the core sees it.
   // The part of capacity_hz that probes take. It lowers rates, but starts no shedding, because a

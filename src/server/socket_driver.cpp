@@ -162,12 +162,12 @@ void SocketDriver::read_packets(BrainTime start_time, Inbox& inbox) {
       });
     }
   }
-  discarded_count_ += result.discarded_count;
+  discarded_count_ += result.expired_count;
   expired_count_ += result.expired_count;
   pacer_.record_read(start_time, result);
 }
 
-void SocketDriver::receive_batch(std::size_t max_count, bool is_selective,
+void SocketDriver::receive_batch(std::size_t max_count, bool has_age_limit,
                                  const ShardSettings& settings, Inbox& inbox, ReadResult& result) {
   const BrainTime start_time = read_brain_clock();
   const std::span<const ReceivedDatagram> datagrams = socket_->receive_batch(max_count);
@@ -175,25 +175,16 @@ void SocketDriver::receive_batch(std::size_t max_count, bool is_selective,
   read_time_ = socket_->was_emptied() ? start_time : datagrams.back().arrival_time;
   std::array<std::int64_t, ShardTable::kMaxShardCount> bulk_counts{};
   for (const ReceivedDatagram& datagram : datagrams) {
-    const RobotKey key = read_robot_key(datagram.packet);
-    const std::size_t index = shards_.find_shard_index(key);
-    bool is_admitted = true;
+    const std::size_t index = shards_.find_shard_index(read_robot_key(datagram.packet));
     if (is_bulk_packet(datagram.packet)) {
       ++bulk_counts[index];
+    } else if (has_age_limit && now - datagram.arrival_time > ReadPacer::kHighRateAgeLimit) {
+      ++result.expired_count;
+      continue;
     } else {
-      shards_.get_shard(index).access_shard([&](PacketShard& shard) {
-        is_admitted = !is_selective || shard.admit_small_packet(key, now - datagram.arrival_time);
-        if (is_admitted) {
-          shard.prefetch_channel(key);
-        }
-      });
-      ++(is_admitted ? result.small_packet_count : result.discarded_count);
-      result.expired_count +=
-          !is_admitted && now - datagram.arrival_time > ReadPacer::kHighRateAgeLimit ? 1 : 0;
+      ++result.small_packet_count;
     }
-    if (is_admitted) {
-      shard_datagrams_[index].push_back(&datagram);
-    }
+    shard_datagrams_[index].push_back(&datagram);
   }
   std::uint64_t skipped_count = 0;
   // The time of the system call is divided evenly among the packets.
@@ -207,6 +198,9 @@ void SocketDriver::receive_batch(std::size_t max_count, bool is_selective,
     access_shard(index, [&](PacketShard& shard) {
       const std::int64_t bulk_count = bulk_counts[index];
       const BrainTime shard_start_time = bulk_count > 0 ? read_brain_clock() : now;
+      for (const ReceivedDatagram* datagram : own_datagrams) {
+        shard.prefetch_channel(read_robot_key(datagram->packet));
+      }
       for (const ReceivedDatagram* datagram : own_datagrams) {
         const PacketOutcome outcome = shard.receive_packet(now, *datagram, settings, inbox);
         if (outcome == PacketOutcome::kSkipped && !is_bulk_packet(datagram->packet)) {

@@ -52,7 +52,6 @@ class SocketDriver {
   // The total time in which any thread has used the socket or has handled its messages.
   [[nodiscard]] Duration get_busy_time() const { return Duration{busy_time_ns_}; }
   void record_busy_time(Duration duration);
-  // See PacketShard::admit_small_packet.
   void add_discard_counts(PacketCounts& counts) const {
     counts.discarded_count += discarded_count_;
     counts.expired_count += expired_count_;
@@ -68,7 +67,7 @@ class SocketDriver {
   // These require `mutex_`.
   void send_messages(BrainTime now);
   void read_packets(BrainTime start_time, Inbox& inbox);
-  void receive_batch(std::size_t max_count, bool is_selective, const ShardSettings& settings,
+  void receive_batch(std::size_t max_count, bool has_age_limit, const ShardSettings& settings,
                      Inbox& inbox, ReadResult& result);
   void access_shard(std::size_t index, const auto& function);
   // Sends the sealed packets, and decides what wakes the thread next.

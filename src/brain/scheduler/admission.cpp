@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <numeric>
 
 #include "brain/scheduler/shedding.h"
 
@@ -21,6 +22,14 @@ constexpr double kSceneChangeWeight = 4;
 constexpr double kSceneChangeWindowSeconds = 4;
 // Below this load, the error of a new estimate of the capacity can explain the excess.
 constexpr double kMinEvictionLoad = 1.3;
+// At a lower load wake-ups dominate a request's time, so a driver underestimates its capacity.
+constexpr double kMinMeasuredDriverLoad = 0.5;
+constexpr double kMinFirstRetryFraction = 0.1;  // Of DriverLimits::kMaxShedRetryTime.
+
+// Fibonacci hashing gives each robot a fixed position in [0, 1).
+double hash_to_fraction(RobotKey key) {
+  return std::ldexp(static_cast<double>(key * 0x9E3779B97F4A7C15), -64);
+}
 
 bool is_served(const RobotService* robot) { return robot->state == ServiceState::kServed; }
 
@@ -38,6 +47,22 @@ double Admission::compute_budget_hz(double utilization) const {
 double Admission::compute_shed_limit_hz(BrainTime now) const {
   const bool is_sustained = overload_time_ && now - *overload_time_ >= control_.horizon;
   return compute_budget_hz(is_sustained ? kMaxUtilization : kBriefShedUtilization);
+}
+
+bool Admission::can_admit(BrainTime now, const RobotService& robot, bool is_new,
+                          ShedRank previous_rank, double min_demand_hz) const {
+  const ShedRank rank = robot.demand.shed_rank;
+  // A driver drops an excess, and robots without a reply send more. So a robot displaces only those
+  // of lower ranks. Free capacity goes to the next request, not to a robot that may have left.
+  if (is_driver_loaded()) {
+    return !robot.layout.is_excluded &&
+           min_demand_hz <= std::accumulate(rank_demands_hz_.begin(),
+                                            rank_demands_hz_.begin() + static_cast<int>(rank),
+                                            compute_budget_hz(kTargetUtilization));
+  }
+  // A robot that becomes active is served above the limit; update_plan sheds idle ones for it.
+  return rank > previous_rank || (is_new && degradation_ < proto::DEGRADATION_SHEDDING &&
+                                  min_demand_hz <= compute_shed_limit_hz(now));
 }
 
 void Admission::record_request(BrainTime now, const RobotDemand& demand, RobotService& robot) {
@@ -60,14 +85,24 @@ void Admission::record_request(BrainTime now, const RobotDemand& demand, RobotSe
     return;
   }
   const double min_demand_hz = served_min_demand_hz_ + min_rates_.get_demand_hz(robot);
-  // A robot that becomes active is served above the limit; update_plan sheds idle ones for it.
-  if (demand.is_held || demand.shed_rank > previous_rank ||
-      (is_new && degradation_ < proto::DEGRADATION_SHEDDING &&
-       min_demand_hz <= compute_shed_limit_hz(now))) {
+  if (demand.is_held || can_admit(now, robot, is_new, previous_rank, min_demand_hz)) {
     robot.state = ServiceState::kServed;
     robot.state_time = now;
     served_min_demand_hz_ = min_demand_hz;
   }
+}
+
+// Robots that arrive together would otherwise return together, and each time cause a backlog.
+Duration Admission::schedule_retry(BrainTime now, const DriverLimits& limits,
+                                   RobotService& robot) const {
+  if (!is_driver_loaded() || robot.state_time != now) {
+    return limits.shed_retry_time;
+  }
+  const Duration retry_time =
+      scale_duration(DriverLimits::kMaxShedRetryTime,
+                     std::lerp(kMinFirstRetryFraction, 1.0, hash_to_fraction(robot.key)));
+  robot.timing.due_time = now + retry_time;
+  return retry_time;
 }
 
 void Admission::record_speed_change(BrainTime now) {
@@ -80,11 +115,9 @@ bool Admission::is_evicting(BrainTime now) const {
 }
 
 bool Admission::should_evict(BrainTime now, const RobotService& robot) const {
-  // Fibonacci hashing gives each robot a fixed position in [0, 1), so the subset is stable.
-  const double position = std::ldexp(static_cast<double>(robot.key * 0x9E3779B97F4A7C15), -64);
-  // Twice the excess leaves, because those that stay also get longer batches.
+  // A stable subset of twice the excess leaves, because those that stay also get longer batches.
   return is_evicting(now) && robot.demand.is_working() &&
-         position * eviction_load_ >= 2 - eviction_load_;
+         hash_to_fraction(robot.key) * eviction_load_ >= 2 - eviction_load_;
 }
 
 void Admission::record_eviction(BrainTime now, RobotService& robot) const {
@@ -118,6 +151,15 @@ void Admission::update_plan(BrainTime now, const WorkerPool& workers, Duration h
   std::ranges::copy_if(robots_, std::back_inserter(served_robots_), is_served);
   served_min_demand_hz_ = compute_demand_hz(served_robots_, min_rates_);
   demand_hz_ = compute_demand_hz(robots_, {control_.rate_hz, min_rates_.idle_hz});
+  rank_demands_hz_.clear();
+  if (demand_hz_ >= kMinMeasuredDriverLoad * workers.get_driver_limits().capacity_hz &&
+      max_robot_count_ == SIZE_MAX) {
+    rank_demands_hz_.resize(static_cast<std::size_t>(ShedRank::kTask) + 1);
+    for (const RobotService* robot : served_robots_) {
+      rank_demands_hz_[static_cast<std::size_t>(robot->demand.shed_rank)] +=
+          min_rates_.get_demand_hz(*robot);
+    }
+  }
   eviction_load_ = std::max(eviction_load_, get_load());
   const auto compute_capacity_hz = [&](double rate_hz) {
     return capacity_hz_ > 0 ? workers.compute_capacity_hz(now, rate_hz) : compute_budget_hz(1);
@@ -237,7 +279,9 @@ void Admission::update_shedding(BrainTime now) {
   }
   const bool can_readmit_all = min_demand_hz <= compute_budget_hz(kTargetUtilization);
   SheddingPlan plan(now, candidates, min_rates_);
-  plan.readmit_robots(can_readmit_all ? shed_limit_hz : compute_budget_hz(kReadmitUtilization));
+  if (can_readmit_all || !is_driver_loaded()) {
+    plan.readmit_robots(can_readmit_all ? shed_limit_hz : compute_budget_hz(kReadmitUtilization));
+  }
   plan.exchange_robots();
   plan.shed_robots(shed_limit_hz);
 }

@@ -20,6 +20,8 @@ class Admission {
 
   // Decides robot.state. `robot` must stay valid until its state is kAbsent again.
   void record_request(BrainTime now, const RobotDemand& demand, RobotService& robot);
+  // Returns the retry_after for the request that record_request has just shed.
+  Duration schedule_retry(BrainTime now, const DriverLimits& limits, RobotService& robot) const;
   void record_scene_change() { ++scene_change_count_; }
   // Call it after the update_plan that follows a change of the policy's speed.
   void record_speed_change(BrainTime now);
@@ -65,6 +67,10 @@ class Admission {
   [[nodiscard]] double compute_budget_hz(double utilization) const;
   // The value of served_min_demand_hz_ above which the brain sheds.
   [[nodiscard]] double compute_shed_limit_hz(BrainTime now) const;
+  [[nodiscard]] bool is_driver_loaded() const { return !rank_demands_hz_.empty(); }
+  // Whether the robot's request ends its shedding. `min_demand_hz` includes it.
+  [[nodiscard]] bool can_admit(BrainTime now, const RobotService& robot, bool is_new,
+                               ShedRank previous_rank, double min_demand_hz) const;
   [[nodiscard]] proto::Degradation classify_degradation() const;
   void remove_absent_robots(BrainTime now, Duration shed_retry_time);
   void update_min_rates(const WorkerPool& workers, Duration hold_time);
@@ -91,6 +97,8 @@ class Admission {
   BrainTime eviction_end_time_ = BrainTime::min();
   std::map<RobotKey, BrainTime> reservation_end_times_;
   double served_min_demand_hz_ = 0;  // Of the served robots at min_rates_.
+  // Its parts by ShedRank, as of the newest plan. Empty unless the driver can be the limit.
+  std::vector<double> rank_demands_hz_;
   std::vector<RobotService*> robots_;
   std::vector<RobotService*> served_robots_;
   std::optional<BrainTime> overload_time_;  // Since when robots_ do not fit at min_rates_.

@@ -6,7 +6,7 @@ namespace {
 constexpr Duration kMaxPlanInterval = 100ms;
 // A plan takes about 0.5 us for each robot, and must not take the CPU time of their chunks.
 constexpr Duration kPlanIntervalPerRobot = 25us;
-constexpr Duration kMaxLargePlanInterval = 250ms;
+constexpr Duration kMaxLargePlanInterval = 500ms;
 
 }  // namespace
 

@@ -128,11 +128,11 @@ void RequestIntake::refuse_dropped_request(BrainTime now, BrainTime arrival_time
     demand.shed_rank = ShedRank::kTask;
   }
   state_.admission.record_request(now, demand, robot.service);
-  replies_.send_go_local(now, *request_context, proto::GoLocal::REASON_SHED,
-                         "the brain is at its packet limit",
-                         robot.service.state == ServiceState::kShed
-                             ? state_.workers.get_driver_limits().shed_retry_time
-                             : 0ns);
+  replies_.send_go_local(
+      now, *request_context, proto::GoLocal::REASON_SHED, "the brain is at its packet limit",
+      robot.service.state == ServiceState::kShed
+          ? state_.admission.schedule_retry(now, state_.workers.get_driver_limits(), robot.service)
+          : 0ns);
 }
 
 void RequestIntake::handle_request(BrainTime now, BrainTime arrival_time, const Endpoint& source,
@@ -200,9 +200,9 @@ void RequestIntake::admit_request(BrainTime now, const RequestContext& request_c
     replies_.send_go_local(now, request_context, proto::GoLocal::REASON_POLICY_FAILURE,
                            state_.describe_policy_fault());
   } else if (robot.service.state == ServiceState::kShed) {
-    replies_.send_go_local(now, request_context, proto::GoLocal::REASON_SHED,
-                           state_.describe_policy_fault(),
-                           state_.workers.get_driver_limits().shed_retry_time);
+    replies_.send_go_local(
+        now, request_context, proto::GoLocal::REASON_SHED, state_.describe_policy_fault(),
+        state_.admission.schedule_retry(now, state_.workers.get_driver_limits(), robot.service));
   } else if (demand.is_held) {
     hold_position(now, queued, robot);
   } else if (request.omits_observation()) {

@@ -18,8 +18,6 @@ constexpr double kHeldRateWindowSeconds = 4;
 // Of the driver's limit, for shed robots' requests. Each is followed by a probe to a standby, so at
 // a fixed retry time a shed robot would cost almost as much as a served one.
 constexpr double kShedFraction = 0.05;
-// Half of P4's limit.
-constexpr Duration kMaxShedRetryTime = 1s;
 // The retry time falls by at most this fraction of the elapsed time. A faster decrease would make
 // the robots that got the old value count as absent.
 constexpr double kMaxRetryTimeSlope = 0.05;
@@ -69,7 +67,7 @@ void PacketLimit::update_shed_count(BrainTime now, std::size_t shed_robot_count)
   shed_retry_time_ =
       std::clamp(std::max(from_seconds(count / (kShedFraction * driver_limits_.capacity_hz)),
                           shed_retry_time_ - scale_duration(elapsed_time, kMaxRetryTimeSlope)),
-                 driver_limits_.shed_retry_time, kMaxShedRetryTime);
+                 driver_limits_.shed_retry_time, DriverLimits::kMaxShedRetryTime);
   shed_rate_hz_ = count / to_seconds(shed_retry_time_);
 }
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "brain/transport/read_pacer.h"
 #include "brain/transport/request_prefix.h"
 #include "support/common/bytes.h"
 
@@ -11,30 +10,8 @@ namespace {
 
 // Far beyond the lifetime of any message.
 constexpr Duration kSenderLifetime = 10s;
-// A packet that has waited for more than a few reads is in a backlog.
-constexpr Duration kBacklogAge = 3 * ReadPacer::kHighRateInterval;
-// In a short backlog, other robots still get one packet for this many of served robots. One that
-// has become active can then displace an idle one.
-constexpr int kServedPacketsPerOther = 16;
-constexpr Duration kLongBacklogAge = 2 * kBacklogAge;
-static_assert(kLongBacklogAge < ReadPacer::kHighRateAgeLimit);
 
 }  // namespace
-
-bool PacketShard::admit_small_packet(RobotKey key, Duration age) {
-  if (age <= kBacklogAge || age > ReadPacer::kHighRateAgeLimit) {
-    return age <= kBacklogAge;
-  }
-  if (channels_.get_verdict(key) == ServiceVerdict::kServed) {
-    served_packet_count_ = std::min(served_packet_count_ + 1, kServedPacketsPerOther);
-    return true;
-  }
-  if (age > kLongBacklogAge || served_packet_count_ < kServedPacketsPerOther) {
-    return false;
-  }
-  served_packet_count_ = 0;
-  return true;
-}
 
 PacketOutcome PacketShard::receive_packet(BrainTime now, const ReceivedDatagram& datagram,
                                           const ShardSettings& settings, Inbox& inbox) {

@@ -33,10 +33,6 @@ class PacketShard final : private FragmentFilter {
         cluster_secrets_(cluster_secrets),
         channels_(cluster_secrets, random_seed, sink) {}
 
-  // At a high packet rate, call it for each packet that is not bulk, and discard the packet if it
-  // returns false. A backlog then delays and drops the packets of served robots last: a robot
-  // without a reply sends probes and copies, which would displace further robots.
-  bool admit_small_packet(RobotKey key, Duration age);
   // Adds the message that the packet completes to `inbox`.
   PacketOutcome receive_packet(BrainTime now, const ReceivedDatagram& datagram,
                                const ShardSettings& settings, Inbox& inbox);
@@ -83,7 +79,6 @@ class PacketShard final : private FragmentFilter {
   BulkAdmission admission_;
   boost::unordered_flat_map<RobotKey, Sender> senders_;
   ReceivedMessage* current_ = nullptr;  // Of the packet in receive_packet.
-  int served_packet_count_ = 0;         // In a backlog, since the newest packet of another robot.
   BrainTime next_sweep_time_ = BrainTime::min();
 };
 

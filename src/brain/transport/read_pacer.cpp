@@ -12,7 +12,7 @@ void ReadPacer::record_read(BrainTime now, const ReadResult& result) {
     window_end_time_ = now + kRateWindow;
     window_packet_count_ = 0;
   }
-  window_packet_count_ += result.small_packet_count + result.discarded_count;
+  window_packet_count_ += result.small_packet_count + result.expired_count;
   if (window_packet_count_ > kHighRatePacketCount) {
     high_rate_end_time_ = now + kHighRateDuration;
   }

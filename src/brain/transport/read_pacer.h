@@ -10,8 +10,7 @@ namespace fleetbrain {
 // What one read of a socket has found.
 struct ReadResult {
   std::size_t small_packet_count = 0;
-  std::size_t discarded_count = 0;   // Further small packets.
-  std::size_t expired_count = 0;     // Those of them that exceed kHighRateAgeLimit.
+  std::size_t expired_count = 0;     // Further small packets, older than kHighRateAgeLimit.
   bool has_bulk_packet = false;      // See is_bulk_packet.
   bool has_partial_message = false;  // More bulk packets are about to arrive.
   bool has_backlog = false;          // The read has not reached the end of the socket's queue.

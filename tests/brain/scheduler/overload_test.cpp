@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "brain/brain_harness.h"
 
 // The harness's policy computes 333 chunks a second: 33 robots at 10 Hz.
@@ -86,6 +88,37 @@ TEST_F(OverloadTest, ShedRobotsRetryLessOftenAtTheDriverLimitAndReturnAfterIt) {
   reset_counts();
   run_for(2s);
   EXPECT_EQ(count_served_robots(SiteId{0}), 50);
+}
+
+TEST_F(OverloadTest, SurgeAtTheDriverLimitDisplacesNoRobotOfEqualRank) {
+  core->set_driver_limits({.capacity_hz = 200, .spare_hz = 200});
+  start_robots(30);
+  measure_steady_state(1s);
+  start_robots(60);
+  reset_counts();
+  run_for(3s);
+  for (std::size_t index = 0; index < 30; ++index) {
+    EXPECT_EQ(robots[index].go_local_count, 0) << index;
+  }
+  // The first refusals spread the new robots' next requests over a second.
+  std::set<std::int64_t> retry_deciseconds;
+  for (std::size_t index = 30; index < robots.size(); ++index) {
+    retry_deciseconds.insert(Duration{robots[index].replies.front().go_local().retry_after_ns()} /
+                             100ms);
+  }
+  EXPECT_GE(retry_deciseconds.size(), 8);
+  EXPECT_LT(*retry_deciseconds.rbegin(), 10);
+}
+
+TEST_F(OverloadTest, RobotWithATaskDisplacesOneWithoutAtTheDriverLimit) {
+  core->set_driver_limits({.capacity_hz = 200});
+  start_robots(60);
+  measure_steady_state(1s);
+  start_robots(1);
+  robots.back().has_task = true;
+  run_for(1s);
+  EXPECT_EQ(robots.back().go_local_count, 0);
+  EXPECT_GE(robots.back().chunk_count, 4);
 }
 
 TEST_F(OverloadTest, LowersRateEvenlyAndRestoresIt) {

@@ -139,30 +139,6 @@ TEST_F(PacketShardTest, ShedRobotsTakeTurnsInATenthOfTheLimit) {
   }
 }
 
-TEST_F(PacketShardTest, ABacklogDropsTheSmallPacketsOfServedRobotsLast) {
-  run_for(100ms, 0.1);
-  send_verdict(0, ServiceVerdict::kServed);
-  send_verdict(0, ServiceVerdict::kNone);
-  send_verdict(1, ServiceVerdict::kServed);
-  shed_robot(1);
-  const auto count_admissions = [&](std::uint32_t other_index, Duration age) {
-    std::pair counts{0, 0};
-    for (int index = 0; index < 160; ++index) {
-      counts.first += shard.admit_small_packet(make_robot_key(SiteId{0}, RobotId{0}), age) ? 1 : 0;
-      counts.second +=
-          shard.admit_small_packet(make_robot_key(SiteId{0}, RobotId{other_index}), age) ? 1 : 0;
-    }
-    return counts;
-  };
-  // A shed robot, one without an answer so far, and an unknown one.
-  for (const std::uint32_t other_index : {1U, 2U, kRobotCount}) {
-    EXPECT_EQ(count_admissions(other_index, 5ms), std::pair(160, 160));
-    EXPECT_EQ(count_admissions(other_index, 20ms), std::pair(160, 10));
-    EXPECT_EQ(count_admissions(other_index, 30ms), std::pair(160, 0));
-    EXPECT_EQ(count_admissions(other_index, 50ms), std::pair(0, 0));
-  }
-}
-
 TEST_F(PacketShardTest, ForgedPacketsSetNoLimit) {
   is_forged = true;
   run_for(1s, 1);
