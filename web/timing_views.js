@@ -153,8 +153,11 @@ export function renderRobotTimings(robot, siteTimings) {
   ];
 }
 
-/** @param {AttemptTrace} attempt */
-function createAttemptTrace(attempt) {
+/**
+ * @param {AttemptTrace} attempt
+ * @param {string} recordingPattern
+ */
+function createAttemptTrace(attempt, recordingPattern) {
   const { owners, steps, timings } = attempt;
   const omittedOwners = attempt.omitted_owners > 0 ? [`${attempt.omitted_owners} more`] : [];
   const missingText = attempt.outcome === null
@@ -170,11 +173,12 @@ function createAttemptTrace(attempt) {
       ["Permit received after", formatDuration(steps?.permit_received_ms)],
       ["Grasped after", formatDuration(steps?.grasped_ms)],
       ["Ended after", formatDuration(steps?.ended_ms)],
+      ["Recording", `${recordingPattern} on robot ${attempt.robot}, if it records`],
     ]),
     ...timings === null ? [createNote(missingText)] : createTimingDetails(timings, null));
 }
 
-/** @param {{attempts: AttemptTrace[]}} trace */
-export function renderTaskTrace({ attempts }) {
-  return [...attempts].reverse().map(createAttemptTrace);
+/** @param {{attempts: AttemptTrace[], recording_pattern: string}} trace */
+export function renderTaskTrace({ attempts, recording_pattern: pattern }) {
+  return [...attempts].reverse().map((attempt) => createAttemptTrace(attempt, pattern));
 }

@@ -6,6 +6,7 @@
 #include "ledger/state/attempt_traces.h"
 #include "ledger/state/responses.h"
 #include "protocol/chunk_timing.h"
+#include "protocol/recording_name.h"
 
 namespace fleetbrain {
 namespace {
@@ -119,6 +120,7 @@ void write_task_trace(JsonWriter& writer, const proto::Task& task) {
       .add_string("id", task.id())
       .add_string("state", get_task_state_name(task.state()))
       .add_time("submitted_at", task.submit_time_ms())
+      .add_string("recording_pattern", format_recording_pattern(task.id()))
       .begin_array("attempts");
   for (const proto::AttemptRecord& attempt : list_attempts(task)) {
     write_attempt_trace(writer, task, attempt);

@@ -1,12 +1,13 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <fnmatch.h>
 
 #include <algorithm>
 
 #include "cli/command.h"
 #include "cli/output.h"
+#include "protocol/recording_name.h"
 #include "replay/replay_server.h"
-#include "robot/recording/recording_directory.h"
 
 namespace fleetbrain {
 namespace {
@@ -17,13 +18,12 @@ struct FindRecordingArguments {
 };
 
 Result<> find_recordings(const GlobalOptions& options, const FindRecordingArguments& arguments) {
-  const std::string name_part = "Z-" + format_task_tag(arguments.task_id) + "-";
+  const std::string pattern = format_recording_pattern(arguments.task_id);
   std::vector<std::string> paths;
   try {
     for (const std::filesystem::path& directory : arguments.directories) {
       for (const auto& entry : std::filesystem::recursive_directory_iterator(directory)) {
-        if (const std::string name = entry.path().filename();
-            name.ends_with(".mcap") && name.find(name_part) != std::string::npos) {
+        if (fnmatch(pattern.c_str(), entry.path().filename().c_str(), 0) == 0) {
           paths.push_back(entry.path());
         }
       }
@@ -32,8 +32,7 @@ Result<> find_recordings(const GlobalOptions& options, const FindRecordingArgume
     return Error{"cannot list " + error.path1().string() + ": " + error.code().message()};
   }
   if (paths.empty()) {
-    return Error{"no recording of the task \"" + arguments.task_id + "\": expected a file named *" +
-                 name_part + "*.mcap"};
+    return Error{"no recording of the task \"" + arguments.task_id + "\": expected a file named " + pattern};
   }
   std::ranges::sort(paths);
   options.is_json ? print_json(paths) : fmt::print("{}\n", fmt::join(paths, "\n"));

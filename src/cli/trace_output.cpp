@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "cli/output.h"
-#include "robot/recording/recording_directory.h"
 
 namespace fleetbrain {
 namespace {
@@ -57,8 +56,6 @@ void print_timings(const Json& timings) {
 void print_trace(const Json& trace) {
   Json fields = trace;
   fields.erase("attempts");
-  fields["recordings"] =
-      "*-" + format_task_tag(trace.at("id").get<std::string>()) + "-*.mcap, if the robot records";
   print_fields(fields);
   if (trace.at("attempts").empty()) {
     fmt::print("\nThe ledger has no record of an attempt.\n");

@@ -36,11 +36,13 @@ def test_explains_a_slow_arm_and_traces_a_task(browser: Any, cluster: LocalClust
         wait_for_pattern(browser, "#pool-size", r"Too large: .* 3 brains had \d+% load. 2 brains")
 
         task_id = wait_until(lambda: read_json(cluster, "picks")["picks"])[0]["task_id"]
-        [attempt] = read_json(cluster, f"tasks/{task_id}/trace")["attempts"]
+        trace = read_json(cluster, f"tasks/{task_id}/trace")
+        [attempt] = trace["attempts"]
         browser.find_element(CSS, "#task-id").send_keys(f"{task_id}\n")
         wait_for_text(browser, "#task-trace", f"Ended after {attempt['steps']['ended_ms']:,} ms")
         assert f"model {attempt['timings']['parts']['model']['p50_ms']:g} " in read_text(
             browser, "#task-trace")
+        wait_for_text(browser, "#task-trace", f"{trace['recording_pattern']} on robot")
         assert browser.get_log("browser") == []
 
 

@@ -7,7 +7,7 @@
 #include <iomanip>
 #include <sstream>
 
-#include "protocol/key_text.h"
+#include "protocol/recording_name.h"
 #include "support/common/check.h"
 
 namespace fleetbrain {
@@ -31,11 +31,6 @@ WallTime parse_name_time(const std::string& text) {
 }
 
 }  // namespace
-
-std::string format_task_tag(std::string_view task_id) {
-  constexpr std::size_t kDigitCount = 16;
-  return format_key(derive_key({}, "task", task_id)).substr(0, kDigitCount);
-}
 
 WallTime RecordingDirectory::choose_name_time(WallTime time) {
   return newest_name_time_ = std::max<WallTime>(time, newest_name_time_ + 1us);

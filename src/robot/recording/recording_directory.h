@@ -8,9 +8,6 @@
 
 namespace fleetbrain {
 
-// What the name of a recording has in place of its task's id: 16 hexadecimal digits.
-std::string format_task_tag(std::string_view task_id);
-
 // The names and the total size of one robot's recordings. It touches no other file.
 class RecordingDirectory {
  public:

@@ -6,6 +6,7 @@
 #include "motion/target_motion.h"
 #include "protocol/conversion.h"
 #include "protocol/recovery_limit.h"
+#include "robot/session/frame_age.h"
 #include "support/common/check.h"
 
 namespace fleetbrain {
@@ -87,21 +88,28 @@ void OperatorSession::fill_sync_request(RobotTime now, proto::SyncRequest& reque
         static_cast<float>(snapshot.get_block(MotionSnapshot::kMeasuredVelocities)[index]));
   }
   context_.attempts.fill_chunk_request(snapshot, state);
-  // An operator can move an arm whose camera has failed, but not by a picture that is too old.
-  if (const Result<> result = context_.environment.capture_observation(
-          now, context_.message_sender.get_link().get_observation_budget(Activity::kActive),
-          *state.mutable_tensors());
-      !result) {
+  // An operator can move an arm whose camera has failed or frozen, but is shown no old picture.
+  if (const Result<> result = capture_tensors(now, header, state); !result) {
     state.clear_tensors();
     observation.set_refusal(result.error().message);
-  } else if (const RobotTime time = context_.environment.get_oldest_frame().capture_time;
-             time < now) {
-    header.expiry_time = time + options.horizon;
   }
   std::erase_if(observations_, [&](const ChunkHeader& other) {
     return now - other.observation_time > 2 * options.horizon;
   });
   observations_.push_back(header);
+}
+
+Result<> OperatorSession::capture_tensors(RobotTime now, ChunkHeader& header,
+                                          proto::ChunkRequest& state) {
+  RobotEnvironment& environment = context_.environment;
+  RETURN_IF_ERROR(environment.capture_observation(
+      now, context_.message_sender.get_link().get_observation_budget(Activity::kActive),
+      *state.mutable_tensors()));
+  const Duration horizon = context_.options.horizon;
+  const SensorFrame frame = environment.get_oldest_frame();
+  RETURN_IF_ERROR(check_frame_age(frame, now, horizon / 2, horizon));
+  header.expiry_time = std::min(frame.capture_time, now) + horizon;
+  return {};
 }
 
 void OperatorSession::handle_command(RobotTime now, const proto::OperatorCommand& command) {

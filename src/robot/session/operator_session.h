@@ -28,6 +28,7 @@ class OperatorSession {
   [[nodiscard]] bool is_active() const { return context_.leases.get_takeover_epoch() != Epoch{}; }
 
  private:
+  Result<> capture_tensors(RobotTime now, ChunkHeader& header, proto::ChunkRequest& state);
   Result<> publish_command(RobotTime now, ChunkHeader header,
                            const proto::OperatorCommand& command);
   Result<> update_targets(const proto::OperatorCommand& command);

@@ -66,6 +66,19 @@ TEST_F(RobotTakeoverTest, FencesTheOwnerAndTheStandbyUntilAHigherGrant) {
   EXPECT_GT(cluster.ticks.back().epoch.value, epoch);
 }
 
+TEST_F(RobotTakeoverTest, WithholdsAFrozenFrameAndStillRunsCommands) {
+  take_over_robot();
+  ASSERT_EQ(observation.request().tensors_size(), 1);
+  cluster.capture_time = cluster.get_time();
+  cluster.run_for(2s);
+  const double target = cluster.ticks.back().arm_position - 1;
+  steer_joint(kArmJoint, target);
+  cluster.run_for(5s);
+  EXPECT_NEAR(cluster.ticks.back().arm_position, target, 1e-3);
+  EXPECT_EQ(observation.request().tensors_size(), 0);
+  EXPECT_THAT(observation.refusal(), HasSubstr("stale observation: tensor \"camera\""));
+}
+
 TEST_F(RobotTakeoverTest, ReachesTheTargetAtTheRequestedSpeed) {
   take_over_robot();
   cluster.run_for(1s);

@@ -47,8 +47,8 @@ def test_whole_pick_has_every_tick_and_no_secret(cluster: LocalCluster, tmp_path
     assert list(path.parent.iterdir()) == [path]
     assert read_metadata(path).items() >= {
         "trigger": "pick", "task_id": "t1", "outcome": "picked"}.items()
-    [pattern] = re.findall(r"recordings +(\S+),", cluster.run_command("task", "trace", "north",
-                                                                      "t1").stdout)
+    [pattern] = re.findall(r"recording.pattern +(\S+)",
+                           cluster.run_command("task", "trace", "north", "t1").stdout)
     assert path.match(pattern)
     ticks = [tick for tick in read_bodies(path, "/ticks") if tick.pick_state]
     assert [(list(tick.command_positions), tick.sequence, tick.pick_state) for tick in ticks] == [
