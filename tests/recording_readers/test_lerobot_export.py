@@ -107,6 +107,8 @@ def test_rows_and_videos_show_the_same_motion(recordings: Path, tmp_path: Path, 
     assert info["features"]["action"]["names"] == [joint.name for joint in JOINTS]
     assert {key: tuple(feature["shape"]) for key, feature in info["features"].items()
             if feature["dtype"] == "video"} == CAMERA_SHAPES
+    # LeRobot expects the statistics of an image for every feature with "image" in its name.
+    assert {key for key in info["features"] if "image" in key} == set(CAMERA_SHAPES)
     episodes, tasks = read_tables(directory, version)
     assert [episode["task_id"] for episode in episodes] == ["t1", "t2"]
     assert tasks == ["pick the cup", "pick the item"]
@@ -125,7 +127,7 @@ def test_rows_and_videos_show_the_same_motion(recordings: Path, tmp_path: Path, 
         # This arm is measured where the previous tick has commanded it.
         assert np.median(np.abs(actions[:-1] - states[1:]).max(1)) < 0.02
         assert np.ptp(states[:, 0]) > 0.3 and actions[:, -1].min() < 0.05
-        image_positions = np.interp(rows.timestamp - rows.image_age_s, rows.timestamp, states[:, 0])
+        image_positions = np.interp(rows.timestamp - rows.frame_age_s, rows.timestamp, states[:, 0])
         for key, shape in CAMERA_SHAPES.items():
             video = read_video(directory / info["video_path"].format(video_key=key, **fields),
                                shape, rate_hz)

@@ -19,13 +19,13 @@ Images = dict[str, NDArray[np.uint8]]  # By camera, each of shape (height, width
 class Frame:
     """One step of an episode. `action` is the commanded position one step later.
 
-    `images` are those of the newest answered request, which is `image_age_s` old.
+    `images` are those of the newest answered request, which is `frame_age_s` old.
     """
 
     positions: NDArray[np.float32]
     action: NDArray[np.float32]
     images: Images
-    image_age_s: float
+    frame_age_s: float
     is_fallback: bool
 
 

@@ -114,7 +114,7 @@ class DatasetWriter:
                     rows[key].append(image[::7, ::7].reshape(-1, 3).copy())
                 rows["observation.state"].append(frame.positions)
                 rows["action"].append(frame.action)
-                rows["image_age_s"].append(np.array(frame.image_age_s, np.float32))
+                rows["frame_age_s"].append(np.array(frame.frame_age_s, np.float32))
                 rows["is_fallback"].append(np.array(frame.is_fallback))
         if any(encoder.returncode != 0 for encoder in encoders.values()):
             raise OSError("ffmpeg has failed")
