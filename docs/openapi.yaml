@@ -1225,11 +1225,12 @@ components:
         timings: {$ref: "#/components/schemas/Timings"}
     TaskTrace:
       type: object
-      required: [id, state, submitted_at, attempts]
+      required: [id, state, submitted_at, recording_pattern, attempts]
       properties:
         id: {$ref: "#/components/schemas/TaskId"}
         state: {$ref: "#/components/schemas/TaskState"}
         submitted_at: {$ref: "#/components/schemas/Time"}
+        recording_pattern: {type: string, description: A shell pattern for the recordings' names}
         attempts: {type: array, items: {$ref: "#/components/schemas/AttemptTrace"}}
     Observation:
       type: [object, "null"]
@@ -1298,9 +1299,11 @@ components:
                 type: array
                 items:
                   type: object
-                  required: [start, demand_hz, capacity_hz, busy_fraction, brains]
+                  required: [start, demand_hz, capacity_hz, busy_fraction, brains,
+                             max_brain_capacity_hz]
                   properties:
                     <<: *capacity_properties
+                    max_brain_capacity_hz: {type: number}
                     start: {$ref: "#/components/schemas/Time"}
     Group:
       type: object

@@ -83,11 +83,14 @@ export function judgePool(peaks) {
   if (measuredPeaks.length === 0) {
     return null;
   }
-  // One brain may fail, and a robot needs a second one as its standby.
+  // The largest brain may fail, and a robot needs a second one as its standby. A brain that is
+  // removed counts as the largest, and one that is added as the mean.
   /** @type {(peak: CapacityPeak) => number} */
   const countNeededBrains = (peak) => {
-    const brainCount = peak.demand_hz * peak.brains / peak.capacity_hz;
-    return Math.max(Math.ceil(brainCount / TARGET_LOAD), Math.ceil(brainCount) + 1, 2);
+    const spareHz = peak.capacity_hz -
+      Math.max(peak.demand_hz / TARGET_LOAD, peak.demand_hz + peak.max_brain_capacity_hz);
+    const brainHz = spareHz > 0 ? peak.max_brain_capacity_hz : peak.capacity_hz / peak.brains;
+    return Math.max(peak.brains - Math.floor(spareHz / brainHz), 2);
   };
   /** @type {(getValue: (peak: CapacityPeak) => number) => CapacityPeak} */
   const findMaximum = (getValue) =>

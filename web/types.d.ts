@@ -33,7 +33,7 @@ interface Brain {
 interface Capacity {
   demand_hz: number; capacity_hz: number; busy_fraction: number | null; brains: number;
 }
-interface CapacityPeak extends Capacity { start: string }
+interface CapacityPeak extends Capacity { start: string; max_brain_capacity_hz: number }
 
 type Part =
   "capture" | "uplink" | "decoding" | "queue" | "model" | "downlink" | "start_wait" | "latency";

@@ -194,6 +194,7 @@ class TaskTrace:
     id: str
     state: TaskState
     submitted_at: datetime
+    recording_pattern: str
     attempts: Sequence[AttemptTrace]
 
 

@@ -86,7 +86,7 @@ void write_pool_timings(JsonWriter& writer, const proto::PoolTimings& pool, Dura
   writer.begin_array("capacity_peaks");
   for (const proto::CapacitySample& peak : pool.capacity_peaks()) {
     write_capacity_fields(writer.begin_object().add_time("start", peak.time_ms()), peak);
-    writer.end_object();
+    writer.add_number("max_brain_capacity_hz", peak.max_brain_capacity_hz()).end_object();
   }
   writer.end_array().end_object();
 }

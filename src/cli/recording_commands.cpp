@@ -32,7 +32,8 @@ Result<> find_recordings(const GlobalOptions& options, const FindRecordingArgume
     return Error{"cannot list " + error.path1().string() + ": " + error.code().message()};
   }
   if (paths.empty()) {
-    return Error{"no recording of the task \"" + arguments.task_id + "\": expected a file named " + pattern};
+    return Error{"no recording of the task \"" + arguments.task_id + "\": expected a file named " +
+                 pattern};
   }
   std::ranges::sort(paths);
   options.is_json ? print_json(paths) : fmt::print("{}\n", fmt::join(paths, "\n"));

@@ -46,6 +46,17 @@ def test_explains_a_slow_arm_and_traces_a_task(browser: Any, cluster: LocalClust
         assert browser.get_log("browser") == []
 
 
+def test_counts_a_removed_brain_as_the_largest(browser: Any, cluster: LocalCluster) -> None:
+    open_site(browser, cluster)
+    # Three brains of 100 Hz and three of 700 Hz. The three small ones cannot serve the demand.
+    peak = {"start": "2027-01-01T00:00:00Z", "demand_hz": 600, "capacity_hz": 2400, "brains": 6,
+            "max_brain_capacity_hz": 700}
+    detail = browser.execute_script(
+        "return import('/dashboard/timing_model.js')"
+        ".then((model) => model.judgePool([arguments[0]]).detail)", peak)
+    assert "5 brains stay" in detail
+
+
 def test_says_that_an_overloaded_pool_is_too_small(
         browser: Any, create_cluster: Callable[..., LocalCluster]) -> None:
     cluster = create_cluster(brain_count=2)

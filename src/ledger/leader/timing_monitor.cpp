@@ -30,6 +30,8 @@ class CapacitySum {
     }
     sample_.set_brain_count(sample_.brain_count() + 1);
     sample_.set_capacity_hz(sample_.capacity_hz() + report.capacity_hz());
+    sample_.set_max_brain_capacity_hz(
+        std::max<float>(sample_.max_brain_capacity_hz(), report.capacity_hz()));
     if (report.has_busy_fraction() && report.capacity_hz() > 0) {
       busy_hz_ += report.busy_fraction() * report.capacity_hz();
       metered_hz_ += report.capacity_hz();
@@ -50,6 +52,8 @@ proto::CapacitySample average_samples(const std::deque<proto::CapacitySample>& s
   for (const proto::CapacitySample& sample : samples) {
     mean.set_demand_hz(mean.demand_hz() + sample.demand_hz() / count);
     mean.set_capacity_hz(mean.capacity_hz() + sample.capacity_hz() / count);
+    mean.set_max_brain_capacity_hz(mean.max_brain_capacity_hz() +
+                                   sample.max_brain_capacity_hz() / count);
     mean.set_busy_fraction(mean.busy_fraction() + sample.busy_fraction() / count);
   }
   if (!std::ranges::all_of(samples, &proto::CapacitySample::has_busy_fraction)) {
