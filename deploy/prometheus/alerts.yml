@@ -187,13 +187,11 @@ groups:
           runbook: runbook.md#fleetbrainaccesspointsaturated
 
       - alert: FleetbrainAccessPointBypassed
-        expr: >-
-          max by (site, access_point) (fleetbrain_access_point_backup_robots > 0
-            and fleetbrain_access_point_bytes_per_second == 0)
+        expr: max by (site) (fleetbrain_site_bypassed_access_points) > 0
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "All arms of {{ $labels.access_point }} at {{ $labels.site }} are on a backup."
+          summary: "All arms of an access point of {{ $labels.site }} are on a backup interface."
           runbook: runbook.md#fleetbrainaccesspointbypassed
 
       - alert: FleetbrainReloadFailed

@@ -141,13 +141,11 @@ tests:
         eval_time: 8m
         exp_samples: [{labels: '{site="south"}', value: 1}]
 
-  # A few arms roam at north. South has lost its access point.
+  # An access point reboots at north, and has failed at south.
   - interval: 1m
     input_series:
-      - {series: 'fleetbrain_access_point_backup_robots{site="north"}', values: 2x4}
-      - {series: 'fleetbrain_access_point_bytes_per_second{site="north"}', values: 9000x4}
-      - {series: 'fleetbrain_access_point_backup_robots{site="south"}', values: 40x4}
-      - {series: 'fleetbrain_access_point_bytes_per_second{site="south"}', values: 0x4}
+      - {series: 'fleetbrain_site_bypassed_access_points{site="north"}', values: 0x2 1 0}
+      - {series: 'fleetbrain_site_bypassed_access_points{site="south"}', values: 1x4}
     promql_expr_test:
       - expr: >-
           count by (site) (ALERTS{alertname="FleetbrainAccessPointBypassed",alertstate="firing"})

@@ -182,15 +182,22 @@ void add_site_metrics(const proto::SiteStatus& site, const std::string& name, Me
         list);
   }
   int saturated_count = 0;
+  int bypassed_count = 0;
   for (const proto::AccessPointStatus& access_point : site.access_points()) {
     saturated_count +=
         access_point.link().degradation() >= proto::LINK_DEGRADATION_ACTIVE_RATE ? 1 : 0;
+    bypassed_count +=
+        access_point.link().backup_robot_count() > 0 && access_point.link().bytes_per_s() == 0 ? 1
+                                                                                               : 0;
     if (access_point.has_link()) {
       add_link_metrics(
           access_point.link(),
           {{"site", name}, {"access_point", replace_invalid_utf8(access_point.name())}}, list);
     }
   }
+  list.add_metric("fleetbrain_site_bypassed_access_points",
+                  "Access points whose robots are all on a backup interface.", bypassed_count,
+                  {{"site", name}});
   list.add_metric("fleetbrain_site_saturated_access_points",
                   "Access points that limit the rate of active robots.", saturated_count,
                   {{"site", name}});

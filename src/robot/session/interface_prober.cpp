@@ -19,7 +19,12 @@ void InterfaceProber::record_reply(RobotTime now, std::uint64_t probe_id, Durati
   }
   probe.is_prompt = now - probe.send_time <= max_round_trip;
   if (measures_link) {
-    round_trips_.add_sample(now, now - probe.send_time);
+    // The round trip of a request omits the jitter of its uplink, which the brain measures.
+    const Duration round_trip = now - probe.send_time;
+    const Duration base_delay = round_trips_.has_sample()
+                                    ? std::min(round_trips_.get_min_round_trip(), round_trip)
+                                    : round_trip;
+    round_trips_.add_sample(now, (base_delay + round_trip) / 2);
   }
   if (probe.is_for_owner) {
     owner_answered_time_ = std::max(owner_answered_time_, probe.send_time);

@@ -163,7 +163,9 @@ bool InterfaceSelector::should_fail_over(RobotTime now, std::size_t index) const
     const bool is_link_silent =
         sender_.get_reply_time() < std::min(start_time + 1ns, now - timeout);
     if (now >= *silence_time_ + timeout &&
-        ((is_link_silent && prober.get_answered_time() >= start_time) ||
+        ((is_link_silent &&
+          (prober.get_answered_time() >= start_time ||
+           (is_urgent && prober.get_answered_time() > now - 2 * kBackupProbeInterval))) ||
          (prober.get_owner_answered_time() >= start_time &&
           !get_path().is_brain_at_packet_limit()))) {
       return true;

@@ -293,9 +293,11 @@ double LinkController::update_recovery(Duration elapsed, Duration target) {
   if (level_ > demand_.get_min_size_level() && level_ < demand_.get_full_rate_level()) {
     return progress * kRecoverySpeed + kLevelDecayRate * (level_ - demand_.get_min_size_level());
   }
-  const double large_request_speed =
-      budget_pressure_ ? kMeteredRecoverySpeed : kLargeRequestRecoverySpeed;
-  return progress * (demand_.limits_large_requests(level_) ? large_request_speed : kRecoverySpeed);
+  if (budget_pressure_ && can_size_rise) {
+    return progress * kMeteredRecoverySpeed;
+  }
+  return progress *
+         (demand_.limits_large_requests(level_) ? kLargeRequestRecoverySpeed : kRecoverySpeed);
 }
 
 void LinkController::change_level(double change) {
@@ -346,11 +348,13 @@ bool LinkController::has_delay_peaks() const {
 // Noise alone stops the slow start of some robots on a link without any queue. The absence of a
 // queue means that only once the other robots can have completed theirs.
 bool LinkController::may_collapse() const {
-  // A metered link has a scheduler in place of contention.
-  return is_busy() && !budget_pressure_ &&
-         (slow_start_time_ > 0ns || has_collapsed_ || has_confirmed_queue_ ||
-          level_ > demand_.get_min_size_level() || has_delay_peaks() ||
-          get_relative_long_term_delay() >= kMaxNoiseFraction);
+  // A metered link has a scheduler in place of contention, so a queue precedes its collapse.
+  if (budget_pressure_) {
+    return has_collapsed_ || delays_.get_standing() > kResumeDelay / 2;
+  }
+  return is_busy() && (slow_start_time_ > 0ns || has_collapsed_ || has_confirmed_queue_ ||
+                       level_ > demand_.get_min_size_level() || has_delay_peaks() ||
+                       get_relative_long_term_delay() >= kMaxNoiseFraction);
 }
 
 double LinkController::get_relative_long_term_delay() const {

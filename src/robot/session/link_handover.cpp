@@ -25,8 +25,7 @@ void LinkController::resume_from(const LinkController& previous, const Endpoint&
   const bool is_first_use = !get_path().get_round_trips().has_sample();
   // All robots of an access point arrive together, on a link whose capacity none of them knows.
   if (has_limits_ && (is_backup || is_first_use)) {
-    level_ = is_first_use ? demand_.get_min_size_level()
-                          : std::max(level_, demand_.get_min_size_level());
+    level_ = demand_.get_min_rate_level();
     recovery_progress_ = 1;
   }
   window_level_ = level_;

@@ -9,6 +9,8 @@ namespace {
 // A roaming gap lasts at most this many times kOutageTime.
 constexpr int kMaxGapOutageCount = 3;
 constexpr Duration kGapProbeInterval = 100ms;
+// Rounds at this interval take about as many bytes as the requests of a camera arm.
+constexpr Duration kMinMeteredProbeInterval = 20ms;
 
 }  // namespace
 
@@ -40,6 +42,9 @@ Duration LinkController::get_min_probe_interval() const {
       recovery_progress_ <= 0 && !has_delay_peaks()) {
     interval = std::min(interval, kGapProbeInterval);
   }
+  if (budget_pressure_) {
+    interval = std::max({interval, kMinMeteredProbeInterval, silent_time_ / 3});
+  }
   if (get_path().is_brain_at_packet_limit()) {
     interval = std::max(interval, get_packet_limit_gap());
   }
@@ -59,7 +64,7 @@ Duration LinkController::get_min_round_interval() const {
   }
   // A cell of video shows no queue until it is almost full, and then probes alone can stall it. Any
   // brain's reply restores the fast rounds that detect a failed owner.
-  const bool is_unanswered = video_.is_active() && probe_time_;
+  const bool is_unanswered = video_.is_active() && probe_time_ && !budget_pressure_;
   return std::max(get_min_probe_interval(), is_unanswered ? kGapProbeInterval : 0ns);
 }
 

@@ -111,8 +111,10 @@ def check_reported_backup(cluster: LocalCluster) -> None:
     wait_until(
         lambda: cluster.run_json_command("robot", "show", "north", 0)["interface"] == expected)
     assert "wwan0, backup, metered" in cluster.run_command("robot", "list", "north").stdout
-    wait_until(lambda: 'fleetbrain_access_point_backup_robots{site="north",access_point=""} 1' in
-               cluster.send_request("GET", "/metrics", brain_id=cluster.find_leader()).text)
+    for line in ('fleetbrain_access_point_backup_robots{site="north",access_point=""} 1',
+                 'fleetbrain_site_bypassed_access_points{site="north"} 1'):
+        wait_until(lambda: line in
+                   cluster.send_request("GET", "/metrics", brain_id=cluster.find_leader()).text)
 
 
 def check_two_interfaces(directory: Path, binary_directory: Path) -> None:
