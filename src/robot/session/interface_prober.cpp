@@ -26,6 +26,9 @@ void InterfaceProber::record_reply(RobotTime now, std::uint64_t probe_id, Durati
                                     : round_trip;
     round_trips_.add_sample(now, (base_delay + round_trip) / 2);
   }
+  if (probe.is_prompt) {
+    prompt_time_ = std::max(prompt_time_, probe.send_time);
+  }
   if (probe.is_for_owner) {
     owner_answered_time_ = std::max(owner_answered_time_, probe.send_time);
   }
@@ -43,7 +46,7 @@ void InterfaceProber::record_reply(RobotTime now, std::uint64_t probe_id, Durati
 
 void InterfaceProber::forget_probes() {
   probes_.fill({});
-  answered_time_ = owner_answered_time_ = RobotTime::min();
+  answered_time_ = owner_answered_time_ = prompt_time_ = RobotTime::min();
   is_stable_ = false;
 }
 

@@ -27,6 +27,8 @@ class InterfaceProber {
   // The send time of the newest probe that any brain has answered, and the same for the owner.
   [[nodiscard]] RobotTime get_answered_time() const { return answered_time_; }
   [[nodiscard]] RobotTime get_owner_answered_time() const { return owner_answered_time_; }
+  // The same for a prompt reply.
+  [[nodiscard]] RobotTime get_prompt_time() const { return prompt_time_; }
   // A brain has answered one of the newest few probes.
   [[nodiscard]] bool is_answering() const { return answered_time_ >= get_probe(2).send_time; }
   // At most one of kStableProbeCount probes, up to the newest answered one, lacks a prompt reply.
@@ -54,6 +56,7 @@ class InterfaceProber {
   RoundTripWindow round_trips_;
   RobotTime answered_time_ = RobotTime::min();
   RobotTime owner_answered_time_ = RobotTime::min();
+  RobotTime prompt_time_ = RobotTime::min();
   bool is_stable_ = false;
 };
 

@@ -8,14 +8,15 @@ namespace {
 
 // The id of every other probe starts with a boot count, which is far lower.
 constexpr std::uint64_t kInterfaceProbeBit = std::uint64_t{1} << 63;
-// The interval between rounds of diagnostic probes is a quarter of the suspicion's age, within
+// The interval between rounds of diagnostic probes is half of the suspicion's age, within
 // these bounds.
 constexpr Duration kMinDiagnosticInterval = 25ms;
 constexpr Duration kMaxDiagnosticInterval = 3 * kMaxRecoveryStep / 2;
 // In a round that is at least a quarter of the longest interval after its predecessor.
 constexpr std::size_t kMaxSeedProbeCount = 4;
 // The mean intervals between the probes of an interface that is less preferred than the active one,
-// of a preferred one, and of a preferred one that answers near the end of its hold-down.
+// of a preferred one, and of a preferred one in fallback, or that answers near the end of its
+// hold-down.
 constexpr Duration kBackupProbeInterval = 5s;
 constexpr Duration kPreferredProbeInterval = 400ms;
 constexpr Duration kReturnProbeInterval = 100ms;
@@ -71,7 +72,8 @@ InterfaceSelector::Change InterfaceSelector::update_selection(RobotTime now) {
   for (std::size_t index = 0; index < interfaces_.size() && change == Change::kNone; ++index) {
     if (const bool has_failed = should_fail_over(now, index);
         has_failed || should_return(now, index)) {
-      change = suspicion_time_ ? Change::kFailover : Change::kReturn;
+      change = suspicion_time_ || now >= chunks_.get_coverage_end() ? Change::kFailover
+                                                                    : Change::kReturn;
       select_interface(now, index, has_failed);
     }
   }
@@ -110,7 +112,7 @@ void InterfaceSelector::update_suspicion(RobotTime now) {
     suspicion_time_.reset();
   } else if (!suspicion_time_) {
     suspicion_time_ = now;
-    round_count_ = 0;
+    is_first_round_ = true;
     // Most suspicions are one lost packet, and end with the session's first probe.
     const RoundTripWindow& round_trips = get_path().get_round_trips();
     next_round_time_ =
@@ -163,10 +165,10 @@ bool InterfaceSelector::should_fail_over(RobotTime now, std::size_t index) const
     const bool is_link_silent =
         sender_.get_reply_time() < std::min(start_time + 1ns, now - timeout);
     if (now >= *silence_time_ + timeout &&
-        ((is_link_silent &&
-          (prober.get_answered_time() >= start_time ||
-           (is_urgent && prober.get_answered_time() > now - 2 * kBackupProbeInterval))) ||
-         (prober.get_owner_answered_time() >= start_time &&
+        ((is_link_silent && (prober.get_answered_time() >= start_time ||
+                             (is_urgent && is_fast_enough(index) &&
+                              prober.get_answered_time() > now - 2 * kBackupProbeInterval))) ||
+         (prober.get_owner_answered_time() >= start_time && is_fast_enough(index) &&
           !get_path().is_brain_at_packet_limit()))) {
       return true;
     }
@@ -177,12 +179,24 @@ bool InterfaceSelector::should_fail_over(RobotTime now, std::size_t index) const
              (is_urgent ? 2 : leases_.get_detector().get_failure_threshold()) &&
          now >= interface.hold_down_end_time &&
          prober.get_owner_answered_time() >= std::max(*suspicion_time_, now - kMaxFailoverTime) &&
-         prober.get_round_trips().get_likely_round_trip() < options_.horizon / 2;
+         is_fast_enough(index);
 }
 
+// A hold-down protects the chunks that a backup delivers, so it ends when those do.
 bool InterfaceSelector::should_return(RobotTime now, std::size_t index) const {
-  return index < get_active_index() && is_candidate(index) &&
-         now >= interfaces_[index].hold_down_end_time && interfaces_[index].prober.is_stable();
+  if (index >= get_active_index() || !is_candidate(index)) {
+    return false;
+  }
+  const Interface& interface = interfaces_[index];
+  const RobotTime fallback_time = std::max(chunks_.get_coverage_end(), selection_time_);
+  const RobotTime prompt_time = interface.prober.get_prompt_time();
+  // A reply disproves a silence, but not that the interface loses requests.
+  const Duration min_fallback_time = interface.was_silent ? kMaxRecoveryStep : 2 * kMaxRecoveryStep;
+  const bool has_failed =
+      (now >= fallback_time + min_fallback_time && prompt_time >= fallback_time) ||
+      (interface.was_silent && !is_fast_enough(get_active_index()));
+  return (now >= interface.hold_down_end_time && interface.prober.is_stable()) ||
+         (has_failed && prompt_time >= now - kMaxFailoverTime);
 }
 
 std::optional<std::size_t> InterfaceSelector::find_replacement() const {
@@ -205,6 +219,8 @@ void InterfaceSelector::select_interface(RobotTime now, std::size_t index, bool 
     previous.hold_down_end_time =
         now + scale_duration(kMinHoldDownTime * (1 << previous.failure_count),
                              random_.draw_uniform(1, 1.5));
+    previous.was_silent =
+        count_failed_requests(now) == 0 || sender_.get_reply_time() < silence_time_;
     previous.prober.forget_probes();
   }
   previous.next_probe_time = now + kReturnProbeInterval;
@@ -224,7 +240,7 @@ void InterfaceSelector::defer_owner_change(RobotTime now) {
   }
   for (std::size_t index = 0; index < interfaces_.size(); ++index) {
     const InterfaceProber& prober = interfaces_[index].prober;
-    if (!is_candidate(index) || !prober.get_round_trips().has_sample()) {
+    if (!is_candidate(index) || !prober.get_round_trips().has_sample() || !is_fast_enough(index)) {
       continue;
     }
     const RoundTripWindow& round_trips = prober.get_round_trips();
@@ -244,7 +260,7 @@ void InterfaceSelector::send_diagnostic_probes(RobotTime now) {
   }
   const Duration interval = get_path().is_brain_at_packet_limit()
                                 ? kMaxDiagnosticInterval
-                                : std::clamp((now - *suspicion_time_) / 4, kMinDiagnosticInterval,
+                                : std::clamp((now - *suspicion_time_) / 2, kMinDiagnosticInterval,
                                              kMaxDiagnosticInterval);
   next_round_time_ = now + interval;
   const std::optional<HeldGrant>& owner = leases_.get_active_grant();
@@ -252,12 +268,18 @@ void InterfaceSelector::send_diagnostic_probes(RobotTime now) {
   // Other brains matter only if neither the active interface nor the owner is known to work.
   const bool is_link_silent =
       silence_time_ && sender_.get_reply_time() <= std::max(*silence_time_, now - kMaxFailoverTime);
-  const bool is_first_round = round_count_++ == 0;
+  const bool is_first_round = std::exchange(is_first_round_, false);
   std::size_t seed_count = interval >= kMaxDiagnosticInterval / 4 ? kMaxSeedProbeCount : 1;
-  seed_count = is_link_silent && (!owner || round_count_ > 3) ? seed_count : 0;
+  seed_count =
+      is_link_silent && (!owner || interval >= 2 * kMinDiagnosticInterval) ? seed_count : 0;
   for (std::size_t index = 0; index < interfaces_.size(); ++index) {
     // The FailoverDetector probes through the active interface, if the robot has an owner.
     if (!is_candidate(index) && (owner || index != get_active_index())) {
+      continue;
+    }
+    // One recent reply of the owner is all the evidence that an interface needs.
+    if (interfaces_[index].prober.get_owner_answered_time() >=
+        std::max(silence_time_.value_or(*suspicion_time_), now - kMaxFailoverTime / 2)) {
       continue;
     }
     if (standby && is_link_silent && !is_first_round) {
@@ -281,9 +303,11 @@ void InterfaceSelector::send_periodic_probe(RobotTime now, std::size_t index) {
   const InterfaceProber& prober = interface.prober;
   Duration interval = kBackupProbeInterval;
   if (index < get_active_index()) {
-    interval = prober.is_answering() && now + kMinHoldDownTime >= interface.hold_down_end_time
-                   ? kReturnProbeInterval
-                   : kPreferredProbeInterval;
+    interval =
+        now >= chunks_.get_coverage_end() || !is_fast_enough(get_active_index()) ||
+                (prober.is_answering() && now + kMinHoldDownTime >= interface.hold_down_end_time)
+            ? kReturnProbeInterval
+            : kPreferredProbeInterval;
   }
   interface.next_probe_time = now + scale_duration(interval, random_.draw_uniform(0.5, 1.5));
   const std::optional<HeldGrant>& owner = leases_.get_active_grant();
@@ -301,6 +325,11 @@ void InterfaceSelector::send_probe(RobotTime now, std::size_t index, const Endpo
 
 bool InterfaceSelector::is_candidate(std::size_t index) const {
   return index != get_active_index() && !sender_.get_meter(index).is_exhausted();
+}
+
+bool InterfaceSelector::is_fast_enough(std::size_t index) const {
+  return interfaces_[index].prober.get_round_trips().get_likely_round_trip() <
+         std::min(options_.horizon / 2, kMaxFailoverTime / 2);
 }
 
 InterfaceState InterfaceSelector::get_state(std::size_t index) const {

@@ -17,6 +17,7 @@ namespace fleetbrain {
 //   passes probes, but fails requests           the owner answers, and whose hold-down has ended
 //   has spent its byte budget                   any brain answers, or else the first one
 //   works, but is not the first one             probes are stable, and whose hold-down has ended
+//   is not the first one, and has no chunk      a preferred one answers promptly
 class InterfaceSelector {
  public:
   enum class Change : std::uint8_t { kNone, kReturn, kFailover };
@@ -43,7 +44,8 @@ class InterfaceSelector {
     InterfaceProber prober;
     RobotTime next_probe_time = RobotTime::min();  // While the active interface works.
     RobotTime hold_down_end_time = RobotTime::min();
-    int failure_count = 0;  // Each doubles the hold-down.
+    int failure_count = 0;   // Each doubles the hold-down.
+    bool was_silent = true;  // Otherwise its newest failure was that of requests alone.
   };
 
   Change update_selection(RobotTime now);
@@ -67,6 +69,8 @@ class InterfaceSelector {
   [[nodiscard]] int count_failed_requests(RobotTime now) const;
   // It is not the active interface, and has budget left.
   [[nodiscard]] bool is_candidate(std::size_t index) const;
+  // Its round trip leaves the time for a chunk.
+  [[nodiscard]] bool is_fast_enough(std::size_t index) const;
   [[nodiscard]] InterfaceState get_state(std::size_t index) const;
   [[nodiscard]] std::size_t get_active_index() const { return sender_.get_interface_index(); }
   [[nodiscard]] const PathState& get_path() const { return sender_.get_link().get_path(); }
@@ -86,7 +90,7 @@ class InterfaceSelector {
   std::optional<RobotTime> silence_time_;
   std::optional<RobotTime> suspicion_time_;
   RobotTime next_round_time_;  // Of the diagnostic probes, during a suspicion.
-  std::size_t round_count_ = 0;
+  bool is_first_round_ = false;
   std::size_t seed_index_ = 0;
 };
 

@@ -133,6 +133,18 @@ TEST_F(InterfaceTest, FailedBackupEndsAHoldDownAtOnce) {
   EXPECT_EQ(cluster.count_fallback_ticks(start_time), 0);
 }
 
+TEST_F(InterfaceTest, BackupThatDeliversNoChunkEndsAHoldDown) {
+  cellular.delay = 400ms;
+  for (int index = 0; index < 6; ++index) {
+    wifi.is_up = false;
+    ASSERT_TRUE(run_until_active(kCellular));
+    wifi.is_up = true;
+    EXPECT_TRUE(cluster.run_until(
+        [&] { return cluster.ticks.back().source == CommandSource::kChunk; }, 1s));
+    cluster.run_for(1s);
+  }
+}
+
 TEST_F(InterfaceTest, FaultBeyondBothRadiosChangesTheOwner) {
   cluster.brains[0].loses_request = [](const proto::ChunkRequest& /*request*/) { return true; };
   cluster.run_for(5s);
