@@ -24,7 +24,9 @@ class StateMonitor {
   void handle_state_loss() { started_chunks_.clear(); }
   // For each received chunk with a state. Another model version starts without one.
   void record_model_version(PlanSequence sequence, std::uint32_t version_hash) {
-    if (std::exchange(version_hash_, version_hash) != version_hash) {
+    // A replayed chunk that is older than the running one says nothing of the version.
+    if (sequence >= checked_sequence_ &&
+        std::exchange(version_hash_, version_hash) != version_hash) {
       version_sequence_ = std::max(version_sequence_, sequence);
     }
   }
