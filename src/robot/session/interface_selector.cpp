@@ -285,6 +285,12 @@ void InterfaceSelector::send_diagnostic_probes(RobotTime now) {
     if (standby && is_link_silent && !is_first_round) {
       send_probe(now, index, standby->endpoint);
     }
+    // A dead owner must not hide the recovery of a preferred interface.
+    if (const std::optional<Endpoint>& source = sender_.get_reply_source();
+        index < get_active_index() && source && !is_link_silent &&
+        (!owner || *source != owner->endpoint)) {
+      send_probe(now, index, *source);
+    }
     for (std::size_t offset = 0; offset < seed_count; ++offset) {
       send_probe(now, index, router_.get_seed(seed_index_ + offset));
     }

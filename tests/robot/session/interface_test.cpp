@@ -145,6 +145,15 @@ TEST_F(InterfaceTest, BackupThatDeliversNoChunkEndsAHoldDown) {
   }
 }
 
+TEST_F(InterfaceTest, ReturnsWhileItHasNoLiveOwner) {
+  wifi.is_up = false;
+  ASSERT_TRUE(run_until_active(kCellular));
+  cluster.brains[0].is_silent = cluster.brains[1].is_silent = true;
+  cluster.run_for(3s);
+  wifi.is_up = true;
+  EXPECT_TRUE(run_until_active(kWifi, 2s));
+}
+
 TEST_F(InterfaceTest, FaultBeyondBothRadiosChangesTheOwner) {
   cluster.brains[0].loses_request = [](const proto::ChunkRequest& /*request*/) { return true; };
   cluster.run_for(5s);
