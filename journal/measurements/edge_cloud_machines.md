@@ -87,3 +87,11 @@ and 91% of its picks (80%); failovers took 623 ms at p99 (650); and 407 workers 
 |---|---|
 | Rate | The site `south` sent no chunk to the cloud for 112 s, and ran at 6.2 Hz. It used the cloud as soon as its leader was killed. The cause was [in the simulator](../bugs/0.5.0/bug_relay_holds_wan_frames.md) |
 | Fallback | Without a roaming gap or scene change in the 1.3 s before, all of it began within 2 s of the two `wan_degrade` faults: 643 ticks after the loss of 30%, and 622 after the limit on packet size |
+
+## The third and fourth questions
+
+The first miss was a fault of the simulator's relay, and the second led to a faster rule for leaving a lossy path. Does `edge_cloud` now meet its limits on the same 90 machines' sizes?
+
+And how does `edge_cloud_10x` run with real processes: what CPU time and memory do 40,000 arms and 590 brains take, and what limits them first? Virtual time
+has no sockets, threads or disks, and the fleet's 23 Gbit/s exceed any one host. Above 256 machines the tunnel delays packets to peers that have been silent, so the cluster has 251:
+100 for the edge brains and 45 for the cloud's, of 5 cores; 105 of 6 cores for the arms; and one for the check. Each then carries at most about 220 Mbit/s, as in `busy_fleet`.
