@@ -45,6 +45,17 @@ TEST_F(QuarantineListTest, RelaysTheNewestQuarantineWithoutFurtherReports) {
   EXPECT_EQ(send_report().quarantines_size(), 0);
 }
 
+TEST_F(QuarantineListTest, ForgetsBrainsThatHaveStoppedReporting) {
+  report_quarantine(3, /*sequence=*/20, 3'600'000);
+  proto::LoadReport report;
+  for (std::uint32_t brain_id = 1; brain_id <= 1000; ++brain_id) {
+    now += 1s;
+    report.set_brain_id(brain_id);
+    ASSERT_EQ(send_report(report).quarantines_size(), 1);
+  }
+  EXPECT_LE(list.get_cursor_count(), 11);
+}
+
 TEST_F(QuarantineListTest, RelaysAClearanceAndAReleaseEndsTheDelays) {
   proto::LoadReport report;
   proto::Quarantine& quarantine = *report.add_quarantines();

@@ -1,5 +1,6 @@
 #include "ledger/leader/quarantine_list.h"
 
+#include "config/brain_directory.h"
 #include "protocol/quarantine.h"
 
 namespace fleetbrain {
@@ -55,11 +56,18 @@ void QuarantineList::exchange_quarantines(BrainTime now, const RobotRegistry& ro
                       kEndedQuarantineLifetime;
   });
   std::erase_if(task_delays_, [&](const auto& delay) { return now >= delay.second.end_time; });
+  if (!cursors_.contains(report.brain_id())) {
+    // Joined brains come and go, each with a new id.
+    std::erase_if(cursors_, [&](const auto& cursor) {
+      return now - cursor.second.reply_time > BrainDirectory::kEntryLifetime;
+    });
+  }
+  Cursor& cursor = cursors_[report.brain_id()];
+  cursor.reply_time = now;
   for (std::size_t count = std::min(entries_.size(), kMaxReplyCount); count > 0; --count) {
-    std::uint32_t& robot_id = last_sent_robot_ids_[report.brain_id()];
-    auto entry = entries_.upper_bound(robot_id);
+    auto entry = entries_.upper_bound(cursor.last_robot_id);
     entry = entry != entries_.end() ? entry : entries_.begin();
-    robot_id = entry->first;
+    cursor.last_robot_id = entry->first;
     set_remaining_time(now, entry->second.end_time,
                        *reply.add_quarantines() = entry->second.message);
   }

@@ -30,6 +30,7 @@ class QuarantineList {
   [[nodiscard]] bool is_robot_delayed(BrainTime now, RobotId robot_id) const;
   // Sets robot.quarantine if one is in force.
   void describe_quarantine(BrainTime now, proto::RobotStatus& robot) const;
+  [[nodiscard]] std::size_t get_cursor_count() const { return cursors_.size(); }
 
  private:
   struct Entry {
@@ -40,6 +41,11 @@ class QuarantineList {
     BrainTime recovery_time = BrainTime::min();
     bool is_released = false;
   };
+  // Where the next reply to one brain continues the list.
+  struct Cursor {
+    std::uint32_t last_robot_id = 0;
+    BrainTime reply_time;
+  };
   struct TaskDelay {
     std::uint32_t robot_id = 0;
     BrainTime end_time;
@@ -48,9 +54,9 @@ class QuarantineList {
   void merge_report(BrainTime now, const proto::Quarantine& message);
   void end_task_delays(std::uint32_t robot_id);
 
-  std::map<std::uint32_t, Entry> entries_;                      // By robot id.
-  std::map<std::uint32_t, std::uint32_t> last_sent_robot_ids_;  // By brain id.
-  std::map<std::uint64_t, TaskDelay> task_delays_;              // By task hash.
+  std::map<std::uint32_t, Entry> entries_;          // By robot id.
+  std::map<std::uint32_t, Cursor> cursors_;         // By brain id.
+  std::map<std::uint64_t, TaskDelay> task_delays_;  // By task hash.
 };
 
 }  // namespace fleetbrain
