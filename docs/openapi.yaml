@@ -950,6 +950,38 @@ paths:
       parameters: [{$ref: "#/components/parameters/reason"}]
       responses: *brain_responses
 
+  /v1/joined-brains/{brain}:
+    parameters: &joined_brain_parameters
+      - {name: brain, in: path, required: true, schema: {type: integer}}
+    get:
+      operationId: getJoinedBrain
+      tags: [cluster]
+      summary: Read a joined brain's load, through a leader to which it reports
+      x-role: read
+      responses: &joined_brain_responses
+        <<: *brain_responses
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/joined-brains/{brain}/drain:
+    parameters: *joined_brain_parameters
+    post:
+      operationId: drainJoinedBrain
+      tags: [cluster]
+      summary: Hand a joined brain's robots over to other brains
+      x-role: admin
+      parameters: [{$ref: "#/components/parameters/reason"}]
+      responses: *joined_brain_responses
+
+  /v1/joined-brains/{brain}/resume:
+    parameters: *joined_brain_parameters
+    post:
+      operationId: resumeJoinedBrain
+      tags: [cluster]
+      summary: End a joined brain's drain
+      x-role: admin
+      parameters: [{$ref: "#/components/parameters/reason"}]
+      responses: *joined_brain_responses
+
   /v1/brain/reload:
     post:
       operationId: reloadBrain

@@ -74,20 +74,15 @@ Result<> run_brain_list(const GlobalOptions& options) {
 }
 
 Result<> run_set_draining(const GlobalOptions& options, BrainId brain_id, bool is_draining) {
-  if (brain_id.value > kMaxListedId) {
-    return Error{fmt::format(
-        "id={} is that of a joined brain, whose API the file does not list; SIGTERM drains it",
-        brain_id.value)};
-  }
   const auto config = load_config(options);
   RETURN_IF_ERROR(config);
-  const auto brain = find_brain(*config, brain_id);
-  RETURN_IF_ERROR(brain);
+  const auto address = locate_brain(options, *config, brain_id);
+  RETURN_IF_ERROR(address);
   const auto client = ApiClient::create_client(options, *config);
   RETURN_IF_ERROR(client);
   const BrainTime deadline = read_brain_clock() + config->server.drain_timeout;
   Result<Json> status = client->call_brains(
-      {*brain}, "POST", is_draining ? "/v1/brain/drain" : "/v1/brain/resume")[0];
+      {address->server}, "POST", address->path + (is_draining ? "/drain" : "/resume"))[0];
   for (Progress progress; status && is_draining && status->at("robots") > 0;) {
     const std::string text = fmt::format("brain {} still has {} robots", brain_id.value,
                                          format_cell(status->at("robots")));
@@ -96,7 +91,7 @@ Result<> run_set_draining(const GlobalOptions& options, BrainId brain_id, bool i
     }
     progress.update_text(text);
     std::this_thread::sleep_for(100ms);
-    status = client->call_brains({*brain}, "GET", "/v1/brain")[0];
+    status = client->call_brains({address->server}, "GET", address->path)[0];
     if (status && !status->at("draining").get<bool>()) {
       return Error{fmt::format(
           "brain {} was restarted or resumed during the drain, and takes robots; drain it again",

@@ -129,6 +129,33 @@ Result<Json> query_all_brains(const GlobalOptions& options, const ConfigFile& co
   return rows;
 }
 
+Result<BrainAddress> locate_brain(const GlobalOptions& options, const ConfigFile& config,
+                                  BrainId brain_id) {
+  const Result<BrainConfig> brain = find_brain(config, brain_id);
+  if (brain) {
+    return BrainAddress{*brain, "/v1/brain"};
+  }
+  const Result<Json> rows = query_brains(options, config);
+  RETURN_IF_ERROR(rows);
+  const auto client = ApiClient::create_client(options, config);
+  RETURN_IF_ERROR(client);
+  const std::string path = fmt::format("/v1/joined-brains/{}", brain_id.value);
+  Error error{brain.error().message + ", and no joined brain with that id reports to a leader"};
+  for (std::size_t index = 0; index < rows->size(); ++index) {
+    if (format_cell(rows->at(index).value("ledgers", Json())).find(":leader") ==
+        std::string::npos) {
+      continue;
+    }
+    const BrainConfig& leader = config.cluster.brains[index];
+    const Result<Json> status = client->call_brains({leader}, "GET", path)[0];
+    if (status) {
+      return BrainAddress{leader, path};
+    }
+    error = status.error().code == 404 ? error : status.error();
+  }
+  return error;
+}
+
 Result<Json> query_joined_brains(const GlobalOptions& options, const ConfigFile& config) {
   Result<Json> rows = query_all_brains(options, config);
   RETURN_IF_ERROR(rows);

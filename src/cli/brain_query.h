@@ -17,4 +17,13 @@ Result<Json> query_all_brains(const GlobalOptions& options, const ConfigFile& co
 // Only those further rows.
 Result<Json> query_joined_brains(const GlobalOptions& options, const ConfigFile& config);
 
+// Where the API has one brain's status, with /drain and /resume below it.
+struct BrainAddress {
+  BrainConfig server;  // The brain itself, or for a joined one a leader to which it reports.
+  std::string path;
+};
+
+Result<BrainAddress> locate_brain(const GlobalOptions& options, const ConfigFile& config,
+                                  BrainId brain_id);
+
 }  // namespace fleetbrain

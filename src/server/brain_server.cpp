@@ -16,6 +16,7 @@
 #include "server/data_directory.h"
 #include "server/drain_controller.h"
 #include "server/exit_watchdog.h"
+#include "server/joined_brain_routes.h"
 #include "server/ledger_service.h"
 #include "server/monitoring_routes.h"
 #include "server/policy_factory.h"
@@ -158,6 +159,9 @@ class BrainServer {
   std::string answer_query(std::string_view bytes) {
     proto::PeerQueryRequest request;
     request.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
+    if (request.has_command()) {
+      return run_command(request.command()).SerializeAsString();
+    }
     if (!source_.joined) {
       if (!description_) {
         description_ = describe_cluster(config_);
@@ -173,6 +177,22 @@ class BrainServer {
     return answer_cluster_query(source_.joined->description, request);
   }
 
+  proto::BrainCommandReply run_command(const proto::BrainCommand& command) {
+    proto::BrainCommandReply reply;
+    if (command.brain_id() != options_.brain_id.value) {
+      reply.set_http_status(404);
+      reply.set_text(fmt::format("the joined brain {} has stopped", command.brain_id()));
+      return reply;
+    }
+    const Result<> result = command.has_is_draining()
+                                ? drain_->set_draining(command.is_draining(), command.write_id())
+                                : Result<>();
+    const HttpResponse response = render_action_result(result);
+    reply.set_http_status(response.status);
+    reply.set_text(result ? response.body : result.error().message);
+    return reply;
+  }
+
   void stop_with_error(const char* event, Error error) {
     log_event(LogLevel::kError, event, {{"error", error.message}});
     exit_result_ = std::move(error);
@@ -183,6 +203,7 @@ class BrainServer {
 
   void add_routes() {
     add_monitoring_routes(api_, [this] { return get_status(); });
+    add_joined_brain_routes(api_, ledger_);
     for (const bool is_draining : {true, false}) {
       add_action_route(is_draining ? "drain" : "resume",
                        [this, is_draining](const RouteRequest& request,

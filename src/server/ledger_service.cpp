@@ -4,7 +4,6 @@
 
 #include "ledger/replica/outbox.h"
 #include "server/absent_disk.h"
-#include "server/peer/peer_query.h"
 #include "server/server_status.h"
 #include "storage/pinned_directory.h"
 #include "storage/rocksdb_disk.h"
@@ -242,6 +241,18 @@ void LedgerService::handle_peer_message(BrainId sender_id, std::string_view byte
   }
   node_.handle_peer_message(now, sender_id, std::move(message));
   schedule_timeout();
+}
+
+bool LedgerService::query_joined_brain(BrainId brain_id, const proto::PeerQueryRequest& request,
+                                       Duration timeout,
+                                       std::function<void(PeerQueryResult)> callback) {
+  const BrainDirectory& directory = sender_.get_directory();
+  if (!directory.is_joined(brain_id)) {
+    return false;
+  }
+  query_peer(loop_, directory.find_brain(brain_id)->peer_endpoint, brain_id_, cluster_secrets_,
+             request.SerializeAsString(), timeout, std::move(callback));
+  return true;
 }
 
 // Messages to `peer_id` reach the brain that had the id first, so the second one gets a query.

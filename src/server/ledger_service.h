@@ -12,6 +12,7 @@
 #include "ledger/replica/ledger_node.h"
 #include "server/peer/id_conflict_detector.h"
 #include "server/peer/peer_link_monitor.h"
+#include "server/peer/peer_query.h"
 #include "server/peer/peer_receiver.h"
 #include "server/peer/peer_sender.h"
 #include "storage/rocksdb_disk.h"
@@ -46,6 +47,9 @@ class LedgerService final : public LedgerClient, private LedgerEnvironment {
   void set_announced_details(proto::BrainAnnouncement details) {
     announced_details_ = std::move(details);
   }
+  // As query_peer. Returns false, without a callback, if that joined brain has sent nothing lately.
+  bool query_joined_brain(BrainId brain_id, const proto::PeerQueryRequest& request,
+                          Duration timeout, std::function<void(PeerQueryResult)> callback);
   void set_query_handler(PeerReceiver::QueryHandler handler) {
     receiver_.set_query_handler(std::move(handler));
   }

@@ -90,6 +90,15 @@ def test_joined_brains_take_the_overflow_and_leave(
         assert 'fleetbrain_site_zone_desired_brains{site="north",pool="default",zone="cloud"}' in (
             cluster.send_request("GET", "/metrics", brain_id=cluster.find_leader()).text)
 
+        brain_id = list_joined_brains(cluster)[0]["id"]
+        assert cluster.run_json_command("brain", "drain", brain_id)["robots"] == 0
+        wait_until(lambda: sorted(brain["state"] for brain in list_joined_brains(cluster)) == [
+            "draining", "serving"])
+        assert not cluster.run_json_command("brain", "resume", brain_id)["draining"]
+        wait_until(lambda: [(entry["action"], entry["target"]) for entry in cluster.send_request(
+            "GET", "/v1/sites/north/audit").parse_json()["entries"]][-2:] == [
+                ("brain.drain", str(brain_id)), ("brain.resume", str(brain_id))])
+
         killed.kill()
         cluster.run_command("config", "reload")
         drained.send_signal(signal.SIGTERM)
@@ -138,8 +147,8 @@ def test_commands_include_joined_brains(
     assert (joined["joined"], joined["zone"], joined["version"]) == (
         True, "cloud", listed["version"])
     assert not listed["joined"]
-    assert "SIGTERM drains it" in cluster.run_command(
-        "brain", "drain", joined["id"], expected_status=1).stderr
+    assert "no joined brain with that id" in cluster.run_command(
+        "brain", "drain", joined["id"] + 1, expected_status=1).stderr
 
     cluster.edit_config("\nrate_hz = 10 ", "\nrate_hz = 9 ")
     assert "Reloaded 4 of 4 brains" in cluster.run_command("config", "reload").stdout

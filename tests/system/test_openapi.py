@@ -13,7 +13,8 @@ from local_cluster import SOURCE_DIRECTORY, LocalCluster, wait_until
 
 SPECIFICATION = yaml.safe_load((SOURCE_DIRECTORY / "docs/openapi.yaml").read_text())
 ROLES = ["metrics", "read", "submit", "admin"]
-PATH_VALUES = {"site": "north", "id": "missing", "robot": 999, "group": "wave", "pool": "default"}
+PATH_VALUES = {"site": "north", "id": "missing", "robot": 999, "group": "wave", "pool": "default",
+               "brain": 999}
 
 
 def expand_references(value: Any) -> Any:
@@ -216,6 +217,8 @@ def test_cluster_operations_match_their_schemas(cluster: LocalCluster) -> None:
     assert client.call("drainBrain")["draining"]
     client.call("checkReadiness", expected_status=503)
     assert not client.call("resumeBrain")["draining"]
+    for name in ("getJoinedBrain", "drainJoinedBrain", "resumeJoinedBrain"):
+        client.call(name, expected_status=404)
     assert {name for name, _ in client.statuses} == CLUSTER_OPERATION_NAMES
 
 

@@ -37,6 +37,7 @@ class PeerSender {
   // last call. Its connection and all other state are then discarded. Returns false if another
   // brain is using `peer_id`.
   bool record_joined_peer(BrainTime now, BrainId peer_id, const Endpoint& endpoint);
+  [[nodiscard]] const BrainDirectory& get_directory() const { return directory_; }
   [[nodiscard]] std::size_t get_peer_count() const { return peers_.size(); }
   // Writes at once if the connection is idle, so that the peer works while the caller does.
   // Messages that queue behind a write share a frame and a system call.
