@@ -98,6 +98,7 @@ What was tried, with its numbers, including failures and wrong guesses. [`docs/`
 - [NumPy 2, wheels and cross builds](decisions/policy/python_packaging.md)
 - [The video codec](decisions/policy/video_codec.md)
 - [Worker caches and two-stage policies](decisions/policy/worker_caches.md)
+- [openpi: sessions and versions](decisions/policy/openpi_sessions.md)
 
 ## Robot
 

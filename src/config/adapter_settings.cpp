@@ -17,6 +17,7 @@ namespace fleetbrain {
 namespace {
 
 constexpr std::int64_t kMaxTensorBytes = 1 << 20;
+constexpr std::int64_t kMaxSessionCount = 128;
 constexpr std::string_view kDefaultOpenpiPort = ":8000";
 constexpr std::string_view kDefaultTlsPort = ":443";
 
@@ -145,6 +146,9 @@ std::vector<OpenpiInput> read_inputs(const TomlTable& openpi, const PolicyConfig
   std::vector<OpenpiInput> inputs;
   // Pairs of parent and key. A nested map uses its key at the top level.
   std::set<std::pair<std::string, std::string>> used_keys{{"", "prompt"}};
+  if (openpi.has_key("max_sessions")) {
+    used_keys.insert({{"", "endpoint"}, {"", "session_id"}});
+  }
   std::set<std::string> parent_keys{""};
   for (const TomlTable& table : openpi.get_tables("inputs")) {
     const OpenpiInput& input = inputs.emplace_back(read_input(table, policy, action_joints));
@@ -203,6 +207,34 @@ std::filesystem::path read_optional_path(const TomlTable& table, std::string_vie
   return path.empty() ? std::filesystem::path() : directory / path;
 }
 
+std::vector<OpenpiServer> read_brain_servers(const TomlTable& table, std::string_view key,
+                                             const BrainConfig& brain) {
+  std::vector<OpenpiServer> servers = read_servers(table, key);
+  if (servers.size() != brain.worker_count) {
+    table.report_error(key, fmt::format("expected one URL for each of workers={}, found {}",
+                                        brain.worker_count, servers.size()));
+  }
+  return servers;
+}
+
+// A version needs a command or servers of its own, or it would name the model of another one.
+OpenpiDeployment read_version_deployment(const TomlTable& version, const OpenpiDeployment& base,
+                                         const ClusterConfig& cluster) {
+  const TomlTable table = version.get_table("openpi");
+  if (table.has_key("command")) {
+    return {read_command(table), base.servers, base.joining_servers};
+  }
+  if (!table.has_key("servers") && !table.has_key("joining_servers")) {
+    version.report_error("openpi", "expected command, servers or joining_servers in this table");
+  }
+  OpenpiDeployment deployment{.joining_servers = read_servers(table, "joining_servers")};
+  for (const auto& [brain_id, base_servers] : base.servers) {
+    deployment.servers[brain_id] = read_brain_servers(
+        table.get_table("servers"), std::to_string(brain_id.value), *cluster.find_brain(brain_id));
+  }
+  return deployment;
+}
+
 OpenpiSettings read_openpi(const TomlTable& root, const TomlTable& policy,
                            const std::filesystem::path& directory, const ClusterConfig& cluster) {
   const TomlTable table = policy.get_table("openpi");
@@ -221,17 +253,16 @@ OpenpiSettings read_openpi(const TomlTable& root, const TomlTable& policy,
       table.get_duration("warm_up_timeout_s", settings.warm_up_timeout, 0.1, 86'400);
   settings.api_key_path = read_optional_path(table, "api_key_file", directory);
   settings.ca_path = read_optional_path(table, "ca_file", directory);
-  settings.joining_servers = read_servers(table, "joining_servers");
+  settings.max_session_count = table.get_integer("max_sessions", 0U, 1, kMaxSessionCount);
+  if (table.has_key("command")) {
+    settings.deployment.command = read_command(table);
+  }
+  settings.deployment.joining_servers = read_servers(table, "joining_servers");
   for (const TomlTable& brain_table : root.get_tables("brains")) {
     const BrainId id{brain_table.get_integer("id", 0U, 0, UINT32_MAX)};
     if (const BrainConfig* brain = cluster.find_brain(id);
         brain != nullptr && brain->pool == cluster.pool_name) {
-      const auto& servers = settings.servers[id] = read_servers(brain_table, "openpi_servers");
-      if (servers.size() != brain->worker_count) {
-        brain_table.report_error("openpi_servers",
-                                 fmt::format("expected one URL for each of workers={}, found {}",
-                                             brain->worker_count, servers.size()));
-      }
+      settings.deployment.servers[id] = read_brain_servers(brain_table, "openpi_servers", *brain);
     }
   }
   return settings;
@@ -251,24 +282,32 @@ AdapterSettings read_adapter_settings(const TomlTable& root, const TomlTable& po
                           fmt::format(R"(this table requires kind = "{}" in [policy])", name));
     }
   }
+  const TomlTable versions = policy.get_table("versions");
   if (settings.kind == PolicyKind::kPython) {
     settings.python = read_python(policy.get_table("python"));
-    const TomlTable versions = policy.get_table("versions");
     for (const auto& [version, simulated] : cluster.policy.versions) {
-      settings.version_commands[version] =
+      settings.versions[version].python_command =
           versions.has_key(version) ? read_command(versions.get_table(version).get_table("python"))
                                     : settings.python.command;
     }
   } else if (settings.kind == PolicyKind::kOpenpi) {
     settings.openpi = read_openpi(root, policy, directory, cluster);
-    if (policy.has_key("versions")) {
-      policy.report_error("versions", "a brain cannot change the model of an openpi server");
+    const OpenpiDeployment& base = settings.openpi.deployment;
+    for (const auto& [version, simulated] : cluster.policy.versions) {
+      settings.versions[version].openpi =
+          versions.has_key(version)
+              ? read_version_deployment(versions.get_table(version), base, cluster)
+              : base;
     }
     // The protocol has no batches, so a larger one would only hold back its first results.
     cluster.policy.max_batch = 1;
     cluster.policy.idle_mode = IdleMode::kHold;
     if (cluster.policy.cache) {
-      policy.report_error("cache", "an openpi server has no cache for each robot");
+      policy.report_error("cache",
+                          "an openpi server keeps its own caches; set openpi.max_sessions");
+    }
+    if (const std::size_t count = settings.openpi.max_session_count; count > 0) {
+      cluster.policy.cache = {.robot_mib = 1, .worker_mib = static_cast<double>(count)};
     }
   }
   cluster.policy.idle_mode = policy.get_keyword("idle", cluster.policy.idle_mode, kIdleModeNames);

@@ -65,6 +65,14 @@ struct OpenpiServer {
   bool operator==(const OpenpiServer&) const = default;
 };
 
+// The servers that have one model version.
+struct OpenpiDeployment {
+  std::vector<std::string> command;  // Starts a worker's server. Empty if someone else does.
+  std::map<BrainId, std::vector<OpenpiServer>> servers;  // One per worker.
+  std::vector<OpenpiServer> joining_servers;             // Those of a brain that joins.
+  bool operator==(const OpenpiDeployment&) const = default;
+};
+
 struct OpenpiSettings {
   Duration action_step{};
   std::vector<OpenpiJoint> action_joints;  // In column order.
@@ -73,24 +81,31 @@ struct OpenpiSettings {
   std::string default_prompt;              // Empty for the server's default.
   Duration request_timeout = 2s;
   Duration warm_up_timeout = 300s;
-  std::filesystem::path api_key_path;                    // Empty for no key.
-  std::filesystem::path ca_path;                         // Empty for the system's authorities.
-  std::map<BrainId, std::vector<OpenpiServer>> servers;  // One per worker.
-  std::vector<OpenpiServer> joining_servers;             // Those of a brain that joins.
+  std::filesystem::path api_key_path;  // Empty for no key.
+  std::filesystem::path ca_path;       // Empty for the system's authorities.
+  std::size_t max_session_count = 0;   // Of each server. With 0, its model keeps no history.
+  OpenpiDeployment deployment;
   bool operator==(const OpenpiSettings&) const = default;
+};
+
+// What a model version replaces, for its kind of policy.
+struct VersionSettings {
+  std::vector<std::string> python_command;
+  OpenpiDeployment openpi;
+  bool operator==(const VersionSettings&) const = default;
 };
 
 struct AdapterSettings {
   PolicyKind kind = PolicyKind::kSimulated;
   PythonSettings python;
   OpenpiSettings openpi;
-  std::map<std::string, std::vector<std::string>> version_commands;  // Of a Python policy.
+  std::map<std::string, VersionSettings> versions;
   bool operator==(const AdapterSettings&) const = default;
 };
 
 // Reads kind, idle, [python] and [openpi] from `policy`, the table of the pool that `cluster` has
 // selected, and the openpi_servers of that pool's brains. Requires the rest of `cluster`, and sets
-// its idle_mode, and its max_batch to 1 for openpi. Paths are relative to `directory`.
+// its idle_mode, and for openpi its max_batch and its cache. Paths are relative to `directory`.
 AdapterSettings read_adapter_settings(const TomlTable& root, const TomlTable& policy,
                                       const std::filesystem::path& directory,
                                       ClusterConfig& cluster);

@@ -53,9 +53,9 @@ struct ConfigFile {
       cluster.policy.model_version = version;
       cluster.policy.simulated = entry->second;
     }
-    if (const auto entry = adapter.version_commands.find(version);
-        entry != adapter.version_commands.end()) {
-      adapter.python.command = entry->second;
+    if (const auto entry = adapter.versions.find(version); entry != adapter.versions.end()) {
+      adapter.python.command = entry->second.python_command;
+      adapter.openpi.deployment = entry->second.openpi;
     }
     return cluster.policy.model_version == version;
   }

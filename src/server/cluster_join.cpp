@@ -92,7 +92,8 @@ Result<JoinedCluster> join_cluster(const std::filesystem::path& config_path,
   }
   const auto secrets = load_cluster_secrets(file->get_secrets_directory());
   RETURN_IF_ERROR(secrets);
-  const auto server_count = static_cast<std::uint32_t>(file->adapter.openpi.joining_servers.size());
+  const auto server_count =
+      static_cast<std::uint32_t>(file->adapter.openpi.deployment.joining_servers.size());
   JoinedCluster joined{
       .brain = {.id = options.brain_id ? *options.brain_id : draw_brain_id(),
                 .rack = options.rack,

@@ -18,11 +18,11 @@ void log_output(std::size_t worker_index, std::string_view text) {
             {{"worker_index", static_cast<std::int64_t>(worker_index)}, {"text", text}});
 }
 
-// Without the servers of other brains, and the commands of other versions.
+// Without the servers of other brains, and the settings of other versions.
 AdapterSettings select_own_settings(AdapterSettings settings, BrainId brain_id) {
-  std::erase_if(settings.openpi.servers,
+  std::erase_if(settings.openpi.deployment.servers,
                 [&](const auto& entry) { return entry.first != brain_id; });
-  settings.version_commands.clear();
+  settings.versions.clear();
   return settings;
 }
 
@@ -56,9 +56,17 @@ Result<std::unique_ptr<Policy>> PolicyFactory::create_policy(std::size_t worker_
         get_decoding_limits(config_, brain_id_).max_batch_bytes)};
   }
   if (adapter.kind == PolicyKind::kOpenpi) {
-    return {std::make_unique<OpenpiPolicy>(adapter.openpi,
-                                           adapter.openpi.servers.at(brain_id_).at(worker_index),
-                                           config_.cluster.policy.joints.size())};
+    const OpenpiDeployment& deployment = adapter.openpi.deployment;
+    const OpenpiServer& server = deployment.servers.at(brain_id_).at(worker_index);
+    std::unique_ptr<ServerProcess> process;
+    if (!deployment.command.empty()) {
+      process = std::make_unique<ServerProcess>(
+          make_worker_command(deployment.command, config_.path.parent_path(), brain_id_,
+                              worker_index, isolation_),
+          server, std::bind_front(log_output, worker_index));
+    }
+    return {std::make_unique<OpenpiPolicy>(
+        adapter.openpi, server, config_.cluster.policy.joints.size(), std::move(process))};
   }
   const std::uint64_t random_seed = SecureRandom(generate_secret_key()).draw_integer();
   return {std::make_unique<SimulatedPolicy>(config_.cluster.policy.simulated, random_seed)};

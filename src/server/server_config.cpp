@@ -16,6 +16,17 @@
 namespace fleetbrain {
 namespace {
 
+Result<> adopt_joining_servers(const std::string& table_name, const BrainConfig& brain,
+                               OpenpiDeployment& deployment) {
+  if (deployment.joining_servers.size() != brain.worker_count) {
+    return Error{
+        fmt::format("{}.openpi.joining_servers: expected one URL for each of {} workers, found {}",
+                    table_name, brain.worker_count, deployment.joining_servers.size())};
+  }
+  deployment.servers[brain.id] = deployment.joining_servers;
+  return {};
+}
+
 Result<> check_same_joints(const std::vector<JointSpecification>& joints,
                            const std::vector<JointSpecification>& cluster_joints) {
   const auto [joint, cluster_joint] = std::ranges::mismatch(joints, cluster_joints);
@@ -55,12 +66,9 @@ Result<> apply_description(const JoinedCluster& joined, ConfigFile& file) {
     return Error{fmt::format("cannot join with id={}: a [[brains]] table has it", brain.id.value)};
   }
   if (file.adapter.kind == PolicyKind::kOpenpi) {
-    const auto& servers = file.adapter.openpi.servers[brain.id] =
-        file.adapter.openpi.joining_servers;
-    if (servers.size() != brain.worker_count) {
-      return Error{fmt::format(
-          "policy.openpi.joining_servers: expected one URL for each of {} workers, found {}",
-          brain.worker_count, servers.size())};
+    RETURN_IF_ERROR(adopt_joining_servers("policy", brain, file.adapter.openpi.deployment));
+    for (auto& [version, settings] : file.adapter.versions) {
+      RETURN_IF_ERROR(adopt_joining_servers("policy.versions." + version, brain, settings.openpi));
     }
   }
   cluster.policy = file.cluster.policy;

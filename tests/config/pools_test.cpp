@@ -51,7 +51,7 @@ TEST(PoolsTest, EachPoolHasItsOwnSettingsAndInheritsNone) {
   EXPECT_EQ(file->cluster.policy.max_batch, 8);
   file->select_pool("heavy");
   EXPECT_EQ(file->adapter.kind, PolicyKind::kOpenpi);
-  EXPECT_EQ(file->adapter.openpi.servers.size(), 1);
+  EXPECT_EQ(file->adapter.openpi.deployment.servers.size(), 1);
   EXPECT_EQ(file->cluster.control.rate_hz, 5);
   EXPECT_EQ(file->cluster.control.horizon, 800ms);
   EXPECT_EQ(file->cluster.policy.max_batch, 1);

@@ -40,7 +40,6 @@ scope, order or age. It found that arrays inside an object, such as a KV cache c
 
 ## Not done
 
-- A server that announces `needs_session_id` is still refused. vLLM-Omni resets its model whenever the id changes, so it would need one server for each arm.
 - A drain moves a robot at once, within its attempt.
 - The fuzzer gives every robot a slot. Only a unit test covers a shortage.
 - A batch is chosen without regard to how many of its caches are new.

@@ -15,6 +15,8 @@ namespace {
 
 // A server without a default prompt requires one, even in a call whose actions are discarded.
 constexpr const char* kIdlePrompt = "do nothing";
+constexpr std::size_t kSessionIdBytes = 36;
+constexpr std::size_t kMaxServerErrorBytes = 1000;
 
 // Appends what one of the mp_encode functions writes for `value`.
 template <typename Argument, typename Value>
@@ -205,8 +207,11 @@ Result<> encode_openpi_observation(const OpenpiSettings& settings, const PolicyI
   const Result<std::string> prompt = select_prompt(settings, input);
   RETURN_IF_ERROR(prompt);
   const std::size_t nested_map_count = children.size() - 1;
-  append_token(mp_encode_map, children[""].size() + nested_map_count + (prompt->empty() ? 0 : 1),
-               message);
+  const bool has_session = settings.max_session_count > 0;
+  append_token(
+      mp_encode_map,
+      children[""].size() + nested_map_count + (prompt->empty() ? 0 : 1) + (has_session ? 2 : 0),
+      message);
   if (!prompt->empty()) {
     append_string("prompt", message);
     append_string(*prompt, message);
@@ -220,20 +225,26 @@ Result<> encode_openpi_observation(const OpenpiSettings& settings, const PolicyI
       RETURN_IF_ERROR(append_input(*mapping, input, message));
     }
   }
+  // RoboArena's server requires `endpoint`. The id is last, for set_openpi_session.
+  if (has_session) {
+    for (const char* text : {"endpoint", "infer", "session_id"}) {
+      append_string(text, message);
+    }
+    append_string(std::string(kSessionIdBytes, '0'), message);
+  }
   return {};
 }
 
-Result<> check_openpi_metadata(std::string_view message) {
+void set_openpi_session(std::string_view session_id, std::string& message) {
+  CHECK(session_id.size() == kSessionIdBytes);
+  message.replace(message.size() - kSessionIdBytes, kSessionIdBytes, session_id);
+}
+
+bool needs_openpi_session(std::string_view message) {
   // The encodings of nil, false and 0.
   constexpr std::array<std::string_view, 3> kFalseValues = {"\xc0", "\xc2", {"\0", 1}};
   const std::string_view value = find_value(consume_value(message), "needs_session_id");
-  if (value.empty() || std::ranges::count(kFalseValues, value) > 0) {
-    return {};
-  }
-  return Error{
-      "the server announces needs_session_id, so its model keeps a history of one robot. All "
-      "robots "
-      "share this connection, and their histories would mix: serve a model without a history"};
+  return !value.empty() && std::ranges::count(kFalseValues, value) == 0;
 }
 
 Result<ActionMatrix> decode_openpi_actions(std::string_view message) {
@@ -243,7 +254,14 @@ Result<ActionMatrix> decode_openpi_actions(std::string_view message) {
         "the reply is not one MessagePack value: value_bytes=" + std::to_string(reply.size()) +
         " trailing_bytes=" + std::to_string(message.size())};
   }
-  const std::string_view array = find_value(reply, "actions");
+  // vLLM-Omni reports an exception in a map, and returns its actions without one.
+  if (read_bytes(find_value(reply, "type")) == "error") {
+    return Error{
+        "the server failed: " +
+        std::string(read_bytes(find_value(reply, "message")).substr(0, kMaxServerErrorBytes))};
+  }
+  const std::string_view array =
+      find_value(reply, "__ndarray__").empty() ? find_value(reply, "actions") : reply;
   ActionMatrix actions;
   if (!read_shape(find_value(array, "shape"), actions)) {
     return Error{"the reply has no two-dimensional array \"actions\""};

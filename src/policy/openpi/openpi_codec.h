@@ -16,10 +16,13 @@ namespace fleetbrain {
 Result<> encode_openpi_observation(const OpenpiSettings& settings, const PolicyInput& input,
                                    std::string& message);
 
-// Fails if the server's first message announces that its model keeps a history of observations.
-Result<> check_openpi_metadata(std::string_view message);
+// Names the session in a message that was encoded with max_session_count. The id is a UUID.
+void set_openpi_session(std::string_view session_id, std::string& message);
 
-// Reads the two-dimensional array `actions` of a reply, and ignores its other keys.
+// Whether the server's first message announces that its model keeps a history of observations.
+bool needs_openpi_session(std::string_view message);
+
+// Reads a two-dimensional array: the reply itself, or its key `actions`.
 Result<ActionMatrix> decode_openpi_actions(std::string_view message);
 
 // Reads the map `fleetbrain_outputs` of a reply, whose numbers last for the whole chunk. Any other

@@ -4,16 +4,12 @@
 #include <cmath>
 #include <numeric>
 
-#include "config/secrets.h"
 #include "protocol/numpy_types.h"
 #include "support/common/check.h"
 
 namespace fleetbrain {
 namespace {
 
-// The server pings every 20 s, and closes the connection if no pong follows within 20 s. Pings are
-// answered only during a call, so an idle connection is replaced. That also finds a dead server.
-constexpr Duration kMaxIdleTime = 2s;
 // The end of a traceback names the exception.
 constexpr std::size_t kMaxTracebackBytes = 1000;
 // Finite actions show for this long that the server works, which bounds the rate of extra calls.
@@ -43,51 +39,37 @@ PolicyInput make_blank_input(const OpenpiSettings& settings, std::size_t joint_c
   return input;
 }
 
-// The header that openpi's own client sends. Empty if `api_key_path` is empty.
-Result<std::string> read_authorization(const std::filesystem::path& api_key_path) {
-  if (api_key_path.empty()) {
-    return std::string();
-  }
-  const Result<std::string> key = read_secret_file(api_key_path);
-  RETURN_IF_ERROR(key);
-  if (key->empty() || std::ranges::any_of(*key, [](unsigned char byte) { return byte < ' '; })) {
-    return Error{api_key_path.string() + ": expected an API key on one line"};
-  }
-  return "Api-Key " + *key;
-}
-
 }  // namespace
 
-OpenpiPolicy::OpenpiPolicy(OpenpiSettings settings, OpenpiServer server, std::size_t joint_count)
+OpenpiPolicy::OpenpiPolicy(OpenpiSettings settings, OpenpiServer server, std::size_t joint_count,
+                           std::unique_ptr<ServerProcess> process)
     : settings_(std::move(settings)),
       action_settings_{settings_.action_step, settings_.action_joints, settings_.joints},
       server_(std::move(server)),
-      joint_count_(joint_count) {}
-
-Result<> OpenpiPolicy::connect_server(BrainTime deadline) {
-  const Result<std::string> authorization = read_authorization(settings_.api_key_path);
-  RETURN_IF_ERROR(authorization);
-  RETURN_IF_ERROR(client_.open_connection(server_, *authorization, settings_.ca_path, deadline));
-  const Result<WebsocketClient::Message> metadata = client_.receive_message(deadline);
-  RETURN_IF_ERROR(metadata);
-  RETURN_IF_ERROR(check_openpi_metadata(metadata->bytes));
-  last_reply_time_ = read_brain_clock();
-  return {};
+      joint_count_(joint_count),
+      process_(std::move(process)) {
+  while (connections_.size() <= settings_.max_session_count) {
+    connections_.emplace_back(settings_, server_);
+  }
 }
 
-Result<ActionMatrix> OpenpiPolicy::request_actions(BrainTime deadline) {
-  has_reply_ = false;
-  RETURN_IF_ERROR(client_.send_message(request_, deadline));
-  const Result<WebsocketClient::Message> reply = client_.receive_message(deadline);
+void OpenpiPolicy::cancel_calls() {
+  if (process_) {
+    process_->cancel_calls();
+  }
+  std::ranges::for_each(connections_, &ServerConnection::cancel_calls);
+}
+
+Result<ActionMatrix> OpenpiPolicy::request_actions(ServerConnection& connection,
+                                                   BrainTime deadline) {
+  const Result<WebsocketClient::Message> reply = connection.exchange_messages(request_, deadline);
+  has_reply_ = static_cast<bool>(reply);
   RETURN_IF_ERROR(reply);
-  has_reply_ = true;
   if (reply->is_text) {
-    last_reply_time_.reset();  // The server closes the connection after a traceback.
     const std::size_t size = std::min(reply->bytes.size(), kMaxTracebackBytes);
     return Error{"the server failed: " +
                  std::string(reply->bytes.substr(reply->bytes.size() - size))};
   }
-  last_reply_time_ = read_brain_clock();
   outputs_ = decode_openpi_outputs(reply->bytes);
   Result<ActionMatrix> actions = decode_openpi_actions(reply->bytes);
   if (actions && actions->column_count < settings_.action_joints.size()) {
@@ -105,8 +87,7 @@ Result<> OpenpiPolicy::finish_call(const Result<>& result) {
   if (result) {
     return {};
   }
-  client_.close_connection();
-  last_reply_time_.reset();
+  std::ranges::for_each(connections_, &ServerConnection::close_connection);
   return Error{"openpi server " + server_.url + ": " + result.error().message};
 }
 
@@ -114,7 +95,10 @@ Result<> OpenpiPolicy::warm_up() { return finish_call(run_warm_up()); }
 
 // The first call may compile the model. The second shows that the server has its normal latency.
 Result<> OpenpiPolicy::run_warm_up() {
-  RETURN_IF_ERROR(connect_server(read_brain_clock() + settings_.request_timeout));
+  std::ranges::for_each(connections_, &ServerConnection::close_connection);
+  if (process_) {
+    RETURN_IF_ERROR(process_->start_server(connections_[0], settings_));
+  }
   RETURN_IF_ERROR(run_blank_input(settings_.warm_up_timeout));
   RETURN_IF_ERROR(run_blank_input(settings_.request_timeout));
   // A warm-up that passes would blame the robot whose task got no finite actions.
@@ -125,22 +109,17 @@ Result<> OpenpiPolicy::run_warm_up() {
   return {};
 }
 
-Result<> OpenpiPolicy::refresh_connection() {
-  const BrainTime now = read_brain_clock();
-  const bool is_usable = last_reply_time_ && now - *last_reply_time_ <= kMaxIdleTime;
-  return is_usable ? Result<>() : connect_server(now + settings_.request_timeout);
-}
-
 Result<> OpenpiPolicy::run_blank_input(Duration timeout) {
   for (const bool uses_reference : {prefers_reference_, !prefers_reference_}) {
-    RETURN_IF_ERROR(refresh_connection());
+    RETURN_IF_ERROR(connections_[0].select_session(std::nullopt));
     if (uses_reference) {
       request_ = reference_request_;
     } else {
       RETURN_IF_ERROR(encode_openpi_observation(
           settings_, make_blank_input(settings_, joint_count_), request_));
     }
-    const Result<ActionMatrix> actions = request_actions(read_brain_clock() + timeout);
+    const Result<ActionMatrix> actions =
+        request_actions(connections_[0], read_brain_clock() + timeout);
     RETURN_IF_ERROR(actions);
     if (reference_request_.empty() || has_finite_actions(settings_, *actions)) {
       prefers_reference_ = uses_reference;
@@ -180,8 +159,15 @@ Result<> OpenpiPolicy::compute_chunk(std::size_t input_index, const PolicyInput&
     return {};
   }
   const BrainTime deadline = read_brain_clock() + settings_.request_timeout;
-  RETURN_IF_ERROR(refresh_connection());
-  const Result<ActionMatrix> actions = request_actions(deadline);
+  const bool has_session = input.cache && !input.is_calibration;
+  ServerConnection& connection = connections_.at(has_session ? input.cache->slot_index + 1 : 0);
+  RETURN_IF_ERROR(
+      connection.select_session(has_session ? std::optional(input.cache->id) : std::nullopt));
+  const Result<ActionMatrix> actions = request_actions(connection, deadline);
+  // The history may be half written, or hold the cause.
+  if (!actions || !has_finite_actions(settings_, *actions)) {
+    connection.end_session();
+  }
   if (!actions && has_reply_) {
     // The input is at fault unless the server fails on a blank input too.
     faults_.push_back({input_index, /*has_raised=*/true, actions.error().message});

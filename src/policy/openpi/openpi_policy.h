@@ -1,17 +1,20 @@
 #pragma once
 
+#include <deque>
+#include <memory>
 #include <string>
 
 #include "policy/openpi/openpi_codec.h"
-#include "policy/openpi/websocket_client.h"
+#include "policy/openpi/server_process.h"
 
 namespace fleetbrain {
 
-// The policy of one openpi websocket server. The protocol matches replies to requests by order, so
-// one request is in flight at a time, and any failure closes the connection.
+// The policy of one openpi websocket server. Any failure closes its connections.
 class OpenpiPolicy final : public Policy {
  public:
-  OpenpiPolicy(OpenpiSettings settings, OpenpiServer server, std::size_t joint_count);
+  // Without a `process`, someone else runs the server.
+  OpenpiPolicy(OpenpiSettings settings, OpenpiServer server, std::size_t joint_count,
+               std::unique_ptr<ServerProcess> process = nullptr);
 
   Result<> warm_up() override;
   // A robot without a task gets a chunk that holds its position, because a model always acts on
@@ -19,22 +22,19 @@ class OpenpiPolicy final : public Policy {
   Result<> compute_chunks(std::span<const PolicyInput> inputs,
                           std::span<PolicyChunk> chunks) override;
   [[nodiscard]] std::span<const InputFault> get_input_faults() const override { return faults_; }
-  Result<> check_health() override { return finish_call(refresh_connection()); }
-  void cancel_calls() override { client_.cancel_calls(); }
+  Result<> check_health() override { return finish_call(connections_[0].refresh_connection()); }
+  void cancel_calls() override;
 
  private:
-  Result<> connect_server(BrainTime deadline);
-  // Replaces a connection that is closed or idle.
-  Result<> refresh_connection();
   // Fails if the server answers neither the blank input nor reference_request_ with finite actions.
   Result<> run_blank_input(Duration timeout);
   // Sends request_.
-  Result<ActionMatrix> request_actions(BrainTime deadline);
+  Result<ActionMatrix> request_actions(ServerConnection& connection, BrainTime deadline);
   Result<> run_warm_up();
   // Decides whether the server is at fault for actions that are not finite.
   Result<> check_divergence(const PolicyInput& input);
   Result<> compute_chunk(std::size_t input_index, const PolicyInput& input, PolicyChunk& chunk);
-  // Passes a success through. After an Error it closes the connection and adds the server's URL.
+  // Passes a success through. After an Error it closes the connections and adds the server's URL.
   Result<> finish_call(const Result<>& result);
 
   OpenpiSettings settings_;
@@ -43,8 +43,9 @@ class OpenpiPolicy final : public Policy {
   std::size_t joint_count_;
   std::vector<InputFault> faults_;
   std::vector<OutputSeries> outputs_;  // Of the newest reply.
-  WebsocketClient client_;
-  std::optional<BrainTime> last_reply_time_;  // Absent without a connection.
+  std::unique_ptr<ServerProcess> process_;
+  // The first is for the inputs without a cache. One for each slot of a cache follows.
+  std::deque<ServerConnection> connections_;
   bool has_reply_ = false;  // The server has answered the newest request, if only with an error.
   std::string request_;
   // The newest request that got finite actions. A working model may give none for a blank input.

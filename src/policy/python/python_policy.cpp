@@ -17,11 +17,8 @@ PythonPolicy::PythonPolicy(const PythonSettings& settings, const ClusterConfig& 
                            std::size_t worker_index, OutputHandler handle_output,
                            IsolationSettings isolation, std::size_t max_batch_bytes)
     : settings_(settings),
-      command_{settings.command,
-               working_directory.empty() ? "." : working_directory,
-               {"FLEETBRAIN_BRAIN_ID=" + std::to_string(brain_id.value),
-                "FLEETBRAIN_WORKER_INDEX=" + std::to_string(worker_index)},
-               std::move(isolation)},
+      command_(make_worker_command(settings.command, working_directory, brain_id, worker_index,
+                                   std::move(isolation))),
       handle_output_(std::move(handle_output)),
       joints_(config.policy.joints),
       stager_(config.policy.max_batch, max_batch_bytes),

@@ -24,7 +24,7 @@ namespace {
 // The kernel caps it at net.core.wmem_max. A batch that fits needs no wake-up in between.
 constexpr int kSendBufferBytes = 4 << 20;
 // An interpreter closes its socket before it has finished printing a traceback and exiting.
-constexpr int kExitTimeoutMilliseconds = 200;
+constexpr Duration kExitTimeout = 200ms;
 
 // Unloading a model can take seconds after SIGKILL.
 constexpr int kStopTimeoutMilliseconds = 30'000;
@@ -195,9 +195,13 @@ Result<> WorkerProcess::wait_for_socket(short events, BrainTime deadline) const 
   return wait_for_events(descriptors, deadline);
 }
 
-Error WorkerProcess::wait_for_exit() const {
+bool WorkerProcess::exits_within(Duration timeout) const {
   pollfd descriptor{control_socket_.get(), POLLIN};
-  return Error{poll(&descriptor, 1, kExitTimeoutMilliseconds) > 0 ? "exited" : "closed its socket"};
+  return poll(&descriptor, 1, static_cast<int>(timeout / 1ms)) > 0;
+}
+
+Error WorkerProcess::wait_for_exit() const {
+  return Error{exits_within(kExitTimeout) ? "exited" : "closed its socket"};
 }
 
 Result<> WorkerProcess::check_idle() const {

@@ -7,6 +7,7 @@
 #include <string>
 #include <thread>
 
+#include "fleetbrain/identifiers.h"
 #include "fleetbrain/time.h"
 #include "policy/python/worker_output.h"
 #include "policy/python/worker_supervisor.h"
@@ -15,6 +16,17 @@
 struct pollfd;
 
 namespace fleetbrain {
+
+// The command of one of a brain's workers. An empty `directory` is the current one.
+inline WorkerCommand make_worker_command(std::vector<std::string> arguments,
+                                         const std::filesystem::path& directory, BrainId brain_id,
+                                         std::size_t worker_index, IsolationSettings isolation) {
+  return {std::move(arguments),
+          directory.empty() ? "." : directory,
+          {"FLEETBRAIN_BRAIN_ID=" + std::to_string(brain_id.value),
+           "FLEETBRAIN_WORKER_INDEX=" + std::to_string(worker_index)},
+          std::move(isolation)};
+}
 
 // A supervised command with a stream socket to this process. The socket is its descriptor 3. If a
 // launcher has closed that, it connects to the abstract address $FLEETBRAIN_WORKER_ADDRESS instead.
@@ -36,6 +48,7 @@ class WorkerProcess {
   Result<> receive_bytes(std::span<char> output, BrainTime deadline) const;
   // Fails if a worker that owes no reply has exited, closed its socket or written to it.
   Result<> check_idle() const;
+  [[nodiscard]] bool exits_within(Duration timeout) const;
 
   // Kills the command and its descendants, and describes how it ended. Empty on later calls.
   std::string stop_process();

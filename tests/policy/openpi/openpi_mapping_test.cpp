@@ -3,6 +3,7 @@
 #include "config/config_file.h"
 #include "fixtures/policy_input.h"
 #include "policy/openpi/openpi_codec.h"
+#include "support/common/check.h"
 #include "support/common/random.h"
 
 namespace fleetbrain {
@@ -114,10 +115,10 @@ TEST(AdapterSettingsTest, ReadsTheOpenpiMapping) {
   EXPECT_EQ(settings.action_step, 20ms);
   EXPECT_THAT(settings.inputs[0].joints, ElementsAre(OpenpiJoint{0, ActionKind::kDelta, -10, 1}));
   EXPECT_EQ(settings.inputs[1].tensor, (Tensor{"camera", ElementType::kUint8, {3, 224, 224}}));
-  EXPECT_EQ(settings.servers.at(BrainId{4})[0].host, "127.0.0.1:8000");
-  EXPECT_EQ(settings.servers.at(BrainId{4})[1].target, "/v1/x");
-  EXPECT_EQ(settings.servers.at(BrainId{4})[1].host, "[::1]:443");
-  EXPECT_TRUE(settings.servers.at(BrainId{4})[1].uses_tls);
+  EXPECT_EQ(settings.deployment.servers.at(BrainId{4})[0].host, "127.0.0.1:8000");
+  EXPECT_EQ(settings.deployment.servers.at(BrainId{4})[1].target, "/v1/x");
+  EXPECT_EQ(settings.deployment.servers.at(BrainId{4})[1].host, "[::1]:443");
+  EXPECT_TRUE(settings.deployment.servers.at(BrainId{4})[1].uses_tls);
   EXPECT_EQ(settings.api_key_path, "/etc/secrets/openpi.key");
   EXPECT_EQ(settings.ca_path, "");
 }
@@ -147,6 +148,28 @@ TEST(AdapterSettingsTest, ErrorNamesLineAndKey) {
   }
 }
 
+TEST(AdapterSettingsTest, VersionHasItsOwnCommandOrServers) {
+  const auto parse_version = [](const std::string& keys) {
+    std::string text(kConfig);
+    text.insert(text.find("action_rate_hz"), "command = [\"v1\"]\n");
+    text.insert(text.find("kind"), "version = \"v1\"\n");
+    return parse_config_file(text + "[policy.versions.v2.openpi]\n" + keys, "c.toml");
+  };
+  const auto get_deployment = [&](const std::string& keys) {
+    Result<ConfigFile> config = parse_version(keys);
+    CHECK(config && config->select_version("v2"));
+    const OpenpiDeployment& deployment = config->adapter.openpi.deployment;
+    return std::pair(deployment.command, deployment.servers.at(BrainId{4})[0].host);
+  };
+  EXPECT_THAT(get_deployment(R"(command = ["v2"])"),
+              testing::Pair(testing::ElementsAre("v2"), "127.0.0.1:8000"));
+  EXPECT_THAT(get_deployment(R"(servers.4 = ["ws://a:1", "ws://b:1"])"),
+              testing::Pair(testing::IsEmpty(), "a:1"));
+  EXPECT_THAT(parse_version("").error().message, HasSubstr("expected command, servers or"));
+  EXPECT_THAT(parse_version(R"(servers.4 = ["ws://a:1"])").error().message,
+              HasSubstr("expected one URL for each of workers=2, found 1"));
+}
+
 TEST(AdapterSettingsTest, ThresholdNeedsAScaleForItsDirection) {
   const auto get_direction = [](std::string_view keys) -> std::string {
     constexpr std::string_view kOldKeys = R"(kind = "delta", scale = -10, offset = 1)";
@@ -172,7 +195,7 @@ TEST(AdapterSettingsTest, ServerNameIsNotResolved) {
   text.replace(text.find("[::1]"), 5, host);
   const auto config = parse_config_file(text, "c.toml");
   ASSERT_TRUE(config) << config.error().message;
-  EXPECT_EQ(config->adapter.openpi.servers.at(BrainId{4})[1].host, host + ":443");
+  EXPECT_EQ(config->adapter.openpi.deployment.servers.at(BrainId{4})[1].host, host + ":443");
 }
 
 }  // namespace

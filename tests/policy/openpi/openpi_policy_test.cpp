@@ -73,7 +73,7 @@ TEST_F(OpenpiPolicyTest, SkipsElapsedActionsAndStartsAtTheCommittedMotion) {
 }
 
 TEST_F(OpenpiPolicyTest, RefusesAServerThatKeepsHistory) {
-  const StandInServer history_server({"--keeps-history"});
+  const StandInServer history_server({"--sessions", "omni"});
   policy.emplace(settings, history_server.address, /*joint_count=*/2);
   EXPECT_THAT(get_error(policy->warm_up()), HasSubstr("needs_session_id"));
   // Served, the second robot's actions would come from the mean of both robots' images.
@@ -87,6 +87,70 @@ TEST_F(OpenpiPolicyTest, RefusesAServerThatKeepsHistoryAfterAReconnection) {
   start_policy();
   ASSERT_EQ(run_input(make_input("keep history")), "");
   EXPECT_THAT(run_input(make_input("raise")), HasSubstr("needs_session_id"));
+}
+
+class OpenpiSessionTest : public OpenpiPolicyTest, public testing::WithParamInterface<const char*> {
+ protected:
+  OpenpiSessionTest() {
+    server = StandInServer({"--sessions", GetParam()});
+    settings.max_session_count = 2;
+  }
+  // Returns the pixel that the model has seen: the mean of the session's last two.
+  long run_session(CacheUse cache, char pixel, bool is_calibration = false) {
+    PolicyInput input = make_input("pick", pixel);
+    input.cache = cache;
+    input.is_calibration = is_calibration;
+    EXPECT_EQ(run_input(input) + refusal, "");
+    return chunk.velocities.empty() ? -1 : std::lround(chunk.velocities.back() * 12.5);
+  }
+};
+
+TEST_P(OpenpiSessionTest, HistoryLastsAsLongAsItsCache) {
+  start_policy();
+  EXPECT_EQ(run_session({.id = 1}, 40), 40);
+  EXPECT_EQ(run_session({.id = 1}, 20), 30);
+  EXPECT_EQ(run_session({.id = 2}, 60), 60);
+  start_policy();  // Another brain, or this one after a restart, numbers its caches alike.
+  EXPECT_EQ(run_session({.id = 2}, 10), 10);
+}
+
+TEST_P(OpenpiSessionTest, RobotsAndCalibrationsShareNoHistory) {
+  const bool has_one_history = GetParam() == std::string("roboarena");
+  start_policy();
+  EXPECT_EQ(run_session({.id = 1, .slot_index = 0}, 40), 40);
+  EXPECT_EQ(run_session({.id = 2, .slot_index = 1}, 10), 10);
+  EXPECT_EQ(run_session({.id = 1, .slot_index = 0}, 70, /*is_calibration=*/true), 70);
+  EXPECT_EQ(run_session({.id = 1, .slot_index = 0}, 20), has_one_history ? 20 : 30);
+  EXPECT_EQ(run_session({.id = 2, .slot_index = 1}, 30), has_one_history ? 30 : 20);
+}
+
+TEST_P(OpenpiSessionTest, FailureEndsTheSession) {
+  start_policy();
+  for (const auto& [prompt, expected] :
+       {std::pair("raise", "the server failed"), std::pair("nan", "finite")}) {
+    PolicyInput input = make_input(prompt, 70);
+    input.cache = {.id = 1};
+    ASSERT_EQ(run_input(input), "");
+    EXPECT_THAT(refusal, HasSubstr(expected));
+    EXPECT_EQ(run_session({.id = 1}, 20), 20);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Servers, OpenpiSessionTest,
+                         testing::Values("omni", "omni-switch", "roboarena"));
+
+TEST_F(OpenpiPolicyTest, CommandThatStartsNoServerFailsTheWarmUp) {
+  const auto warm_up = [&](std::vector<std::string> command) {
+    policy.emplace(settings, server.address, /*joint_count=*/2,
+                   std::make_unique<ServerProcess>(WorkerCommand{std::move(command)},
+                                                   server.address, [](std::string_view) {}));
+    return get_error(policy->warm_up());
+  };
+  EXPECT_THAT(warm_up({"sleep", "60"}), HasSubstr("that this worker has not started"));
+  server.process.reset();
+  EXPECT_THAT(warm_up({"sh", "-c", "exit 3"}), HasSubstr("status 3"));
+  settings.warm_up_timeout = 200ms;
+  EXPECT_THAT(warm_up({"sleep", "60"}), HasSubstr("within warm_up_timeout_s"));
 }
 
 TEST_F(OpenpiPolicyTest, IdleArmStopsWithinItsAccelerationLimit) {

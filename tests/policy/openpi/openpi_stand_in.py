@@ -1,6 +1,6 @@
 """A server that speaks openpi's protocol, with a model whose behaviour the prompt chooses.
 
-Usage: openpi_stand_in.py [--keeps-history] [--secrets-directory DIRECTORY] [HOST PORT]
+Usage: openpi_stand_in.py [--sessions KIND] [--gain GAIN] [--secrets-directory DIRECTORY] [HOST PORT]
 With a secrets directory it uses TLS, and requires API_KEY as a proxy in front of openpi would.
 Without a port it takes a free loopback port, and writes it as five digits to descriptor 3.
 """
@@ -45,7 +45,8 @@ class StandInModel:
     is_broken = False
     has_diverged = False
     needs_image = False
-    keeps_history = False
+    session_kind: str | None = None
+    gain = 1.0
 
     def infer(self, observation: dict[str, Any]) -> dict[str, Any]:
         """Row i is the state plus (i + 1) times the last pixel / 100, and one extra column."""
@@ -57,13 +58,14 @@ class StandInModel:
         state = observation["state"]
         image = observation["images"]["wrist"]
         assert state.dtype == np.float32 and image.dtype == np.uint8 and image.ndim == 3
-        StandInModel.keeps_history |= prompt == "keep history"
+        if prompt == "keep history":
+            StandInModel.session_kind = "roboarena"
         StandInModel.is_broken |= prompt == "break"
         if prompt == "raise" or self.is_broken:
             raise RuntimeError("out of accelerator memory")
         if prompt == "slow":
             time.sleep(SLOW_CALL_S)
-        ramp = np.arange(1, ROW_COUNT + 1)[:, None] * float(image[-1, -1, -1]) / 100
+        ramp = np.arange(1, ROW_COUNT + 1)[:, None] * float(image[-1, -1, -1]) / 100 * self.gain
         actions = np.append(state, 99) + ramp
         StandInModel.has_diverged |= prompt == "diverge"
         StandInModel.needs_image |= prompt == "need image"
@@ -89,34 +91,55 @@ def decode_array(value: dict[Any, Any]) -> Any:
     return np.frombuffer(value[b"data"], value[b"dtype"]).reshape(value[b"shape"])
 
 
-class Session:
-    """The history of one connection, as in vLLM-Omni's entrypoints/openpi/connection.py.
+class Sessions:
+    """The sessions of one connection. The model sees the mean of a session's last two frames.
 
-    An observation without a session_id continues the current session, and another id resets it.
-    The model sees the mean of the session's last two frames.
+    "omni" follows vLLM-Omni's entrypoints/openpi/connection.py: the model keeps a history for each
+    session_id, which an observation without one continues, and which the connection's first
+    observation resets. In "omni-switch", its earlier form, each change of the id resets it too.
+    "roboarena" follows DreamZero's own server: it requires `endpoint`, and has one history, which
+    a change of the id on any connection resets.
     """
 
-    def __init__(self) -> None:
+    histories: dict[str, list[Any]] = {}
+
+    def __init__(self, kind: str) -> None:
+        self.kind = kind
         self.session_id = "default"
-        self.frames: list[Any] = []
+        self.seen_ids: set[str] = set()
 
     def apply_history(self, observation: dict[str, Any]) -> None:
         session_id = observation.pop("session_id", self.session_id)
-        earlier_frames = self.frames[-1:] if session_id == self.session_id else []
-        self.session_id, self.frames = session_id, [*earlier_frames, observation["images"]["wrist"]]
-        observation["images"]["wrist"] = np.mean(self.frames, axis=0).astype(np.uint8)
+        if self.kind == "roboarena":
+            assert observation.pop("endpoint") == "infer"
+            Sessions.histories = {session_id: self.histories.get(session_id, [])}
+        elif session_id not in self.seen_ids or (
+                self.kind == "omni-switch" and session_id != self.session_id):
+            self.histories[session_id] = []
+        self.session_id = session_id
+        self.seen_ids.add(session_id)
+        frames = [*self.histories[session_id][-1:], observation["images"]["wrist"]]
+        self.histories[session_id] = frames
+        observation["images"]["wrist"] = np.mean(frames, axis=0).astype(np.uint8)
+
+    def infer(self, observation: dict[str, Any]) -> Any:
+        self.apply_history(observation)
+        try:
+            return StandInModel().infer(observation)["actions"]
+        except RuntimeError:
+            if self.kind == "roboarena":
+                raise
+            return {"type": "error", "message": "Internal inference error"}
 
 
 async def handle_connection(connection: WebSocketServerProtocol) -> None:
-    session = Session() if StandInModel.keeps_history else None
+    kind = StandInModel.session_kind
+    model = Sessions(kind) if kind else StandInModel()
     try:
         await connection.send(msgpack.packb(
-            {"image_resolution": [224, 224], "needs_session_id": session is not None}))
+            {"image_resolution": [224, 224], "needs_session_id": kind is not None}))
         async for message in connection:
-            observation = msgpack.unpackb(message, object_hook=decode_array)
-            if session:
-                session.apply_history(observation)
-            result = StandInModel().infer(observation)
+            result = model.infer(msgpack.unpackb(message, object_hook=decode_array))
             await connection.send(msgpack.packb(result, default=encode_array))
     except ConnectionClosed:
         pass
@@ -141,12 +164,13 @@ def make_tls_options(secrets_directory: str) -> dict[str, Any]:
 
 async def run_server() -> None:
     parser = argparse.ArgumentParser()
-    parser.add_argument("--keeps-history", action="store_true")
+    parser.add_argument("--sessions", choices=["omni", "omni-switch", "roboarena"])
+    parser.add_argument("--gain", type=float, default=1.0, help="scales the actions' speed")
     parser.add_argument("--secrets-directory")
     parser.add_argument("host", nargs="?", default="127.0.0.1")
     parser.add_argument("port", nargs="?", type=int, default=0)
     arguments = parser.parse_args()
-    StandInModel.keeps_history = arguments.keeps_history
+    StandInModel.session_kind, StandInModel.gain = arguments.sessions, arguments.gain
     options = make_tls_options(arguments.secrets_directory) if arguments.secrets_directory else {}
     async with serve(handle_connection, arguments.host, arguments.port, compression=None,
                      max_size=None, **options) as server:

@@ -22,6 +22,8 @@ ClusterFactory = Callable[..., LocalCluster]
 Process = subprocess.Popen[bytes]
 
 LEARNED_POLICY_DIRECTORY = SOURCE_DIRECTORY / "examples/learned_policy"
+STAND_IN_COMMAND = ["/usr/bin/python3", "-B",
+                    str(SOURCE_DIRECTORY / "tests/policy/openpi/openpi_stand_in.py")]
 OPENPI_TABLES = """
 [policy.openpi]
 action_rate_hz = 15
@@ -91,22 +93,26 @@ def test_failed_worker_does_not_stall_the_brain(learned_cluster: LocalCluster,
     learned_cluster.wait_until_ready()
 
 
-@pytest.fixture
-def openpi_cluster(create_cluster: ClusterFactory) -> Iterator[tuple[LocalCluster, list[Process]]]:
-    cluster = create_cluster()
-    configure_policy(cluster, "openpi", OPENPI_TABLES + "".join(
+def configure_openpi(cluster: LocalCluster, keys: str = "") -> None:
+    """Brain N uses the port base_port + 100 + N. `keys` are those of [policy.openpi]."""
+    configure_policy(cluster, "openpi", OPENPI_TABLES + keys + "".join(
         f'[[policy.joints]]\nname = "{joint.name}"\ntype = "{joint.type.name}"\n' + "".join(
             f"{key} = {getattr(joint, key)}\n"
             for key in ("min_position", "max_position", "max_velocity", "max_acceleration"))
         for joint in JOINTS))
-    servers = []
     for brain_id in range(cluster.brain_count):
         port = cluster.base_port + 100 + brain_id
         line = f'api_address = "{cluster.get_api_address(brain_id)}"'
         cluster.edit_config(line, f'{line}\nopenpi_servers = ["ws://{cluster.host}:{port}"]')
-        servers.append(start_process(
-            ["/usr/bin/python3", "-B", SOURCE_DIRECTORY / "tests/policy/openpi/openpi_stand_in.py",
-             cluster.host, port], cluster.directory / "openpi.log"))
+
+
+@pytest.fixture
+def openpi_cluster(create_cluster: ClusterFactory) -> Iterator[tuple[LocalCluster, list[Process]]]:
+    cluster = create_cluster()
+    configure_openpi(cluster)
+    servers = [start_process([*STAND_IN_COMMAND, cluster.host, cluster.base_port + 100 + brain_id],
+                             cluster.directory / "openpi.log")
+               for brain_id in range(cluster.brain_count)]
     cluster.bootstrap_brains()
     cluster.start_brains()
     yield cluster, servers
@@ -147,3 +153,25 @@ def test_reload_refuses_another_mapping(openpi_cluster: tuple[LocalCluster, list
     cluster, _ = openpi_cluster
     cluster.edit_config("action_rate_hz = 15", "action_rate_hz = 30")
     assert "needs a restart" in cluster.send_request("POST", "/v1/brain/reload").text
+
+
+def test_rollout_replaces_openpi_servers_that_keep_sessions(create_cluster: ClusterFactory) -> None:
+    cluster = create_cluster(brain_count=2)
+    command = [*STAND_IN_COMMAND, "--sessions", "omni", cluster.host, "{port}"]
+    configure_openpi(cluster, f"max_sessions = 2\ncommand = {json.dumps(command)}\n")
+    cluster.edit_config('kind = "openpi"', f"""kind = "openpi"
+version = "forward"
+versions.backward.openpi.command = {json.dumps([*command, "--gain=-1"])}
+versions.broken.openpi.command = ["false"]
+""")
+    cluster.bootstrap_brains()
+    cluster.start_brains()
+    options = ["--stages", 100, "--stage-duration", 0, "--min-attempts", 0, "--wait"]
+    wait_until(lambda: sum(entry["brains"] for entry in
+                           cluster.run_json_command("model", "status")[0]["versions"]) == 2)
+    result = cluster.run_command("model", "rollout", "broken", *options, expected_status=1)
+    assert "its command did not start a server" in result.stderr
+    cluster.run_command("model", "rollout", "backward", *options)
+    submit_task(cluster, "t1", {"prompt": "pick up the cup"})
+    with start_runtime(cluster) as runtime:
+        run_until(CameraArm(runtime), lambda tick: tick.positions[0] < -0.02)
