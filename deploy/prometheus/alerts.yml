@@ -233,6 +233,25 @@ groups:
           summary: "{{ $value }} tasks of {{ $labels.site }} wait, and none was picked in 10 minutes."
           runbook: runbook.md#fleetbrainqueuestalled
 
+      # A rollout stays stopped, so this fires for its first hour.
+      - alert: FleetbrainRolloutStopped
+        expr: >-
+          max by (pool, version, rollout) (fleetbrain_site_rollout_stopped) == 1
+          unless max by (pool, version, rollout)
+          (max_over_time(fleetbrain_site_rollout_stopped[1d] offset 1h)) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "Pool {{ $labels.pool }} has stopped its rollout of version {{ $labels.version }}."
+          runbook: runbook.md#fleetbrainrolloutstopped
+
+      - alert: FleetbrainRolloutBlocked
+        expr: max by (pool, version) (fleetbrain_site_rollout_blocked) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "A brain of pool {{ $labels.pool }} cannot change its model version."
+          runbook: runbook.md#fleetbrainrolloutblocked
+
       - alert: FleetbrainBackupOverdue
         expr: >-
           time() - max by (site) (max_over_time(fleetbrain_site_last_backup_timestamp_seconds[5m]))

@@ -165,6 +165,23 @@ tests:
         eval_time: 4m
         exp_samples: [{labels: '{site="south"}', value: 1}]
 
+  # Version v2 is stopped, and a brain cannot return from it for a while.
+  - interval: 1m
+    input_series:
+      - series: 'fleetbrain_site_rollout_stopped{site="north",pool="default",version="v2",rollout="1"}'
+        values: 0x4 1x90
+      - series: 'fleetbrain_site_rollout_blocked{site="north",pool="default",version="v2",rollout="1"}'
+        values: 0x4 1x20 0x70
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="FleetbrainRolloutStopped"}', value: 1}
+          - {labels: '{alertname="FleetbrainRolloutBlocked"}', value: 1}
+      - expr: ALERTS
+        eval_time: 70m
+        exp_samples: []
+
   # South was restored, and waits for a robot.
   - interval: 1m
     input_series:

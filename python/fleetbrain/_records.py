@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import re
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, fields
 from datetime import date, datetime
@@ -9,6 +10,7 @@ from typing import Any, Literal, TypeVar, cast
 
 TaskState = Literal["queued", "assigned", "started", "in_doubt", "picked", "failed", "cancelled"]
 Resolution = Literal["picked", "queued", "failed"]
+Verdict = Literal["better", "worse", "inconclusive", "too_few"]
 
 _Record = TypeVar("_Record")
 
@@ -57,6 +59,7 @@ class Attempt:
     resolution: Resolution | None
     reason: str | None
     result: Any
+    model_versions: Sequence[str]
 
 
 @dataclass(frozen=True)
@@ -109,6 +112,7 @@ class Event:
     reason: str | None
     result: Any
     possible_repeat: bool = False
+    model_versions: Sequence[str] = ()
 
 
 @dataclass(frozen=True)
@@ -128,6 +132,7 @@ class Pick:
     saved_at: datetime
     # A recovery has saved the pick again, and this cursor can have passed it before.
     possible_repeat: bool = False
+    model_versions: Sequence[str] = ()
 
 
 @dataclass(frozen=True)
@@ -182,7 +187,6 @@ class AttemptTrace(Attempt):
     started_at: datetime | None
     owners: Sequence[int]
     omitted_owners: int
-    model_versions: Sequence[str]
     # Both are None unless the robot has reported them.
     steps: Mapping[str, int | None] | None
     timings: Timings | None
@@ -198,6 +202,75 @@ class TaskTrace:
     attempts: Sequence[AttemptTrace]
 
 
+@dataclass(frozen=True)
+class Stage:
+    percent: int  # Of the site's robots.
+    hold: bool = False  # It waits for approve_rollout.
+
+
+@dataclass(frozen=True)
+class Rollout:
+    id: int
+    state: Literal["running", "complete", "rolling_back", "rolled_back"]
+    old_version: str
+    new_version: str
+    stage: int  # An index in `stages`.
+    stages: Sequence[Stage]
+    waits_for: Literal["brains", "obstacle", "duration", "attempts", "other_site",
+                       "approval"] | None
+    wait_detail: str | None
+    stop_reason: str | None
+    batch_slowdown_percent: float | None
+
+
+@dataclass(frozen=True)
+class Estimate:
+    """A value and its 95% confidence interval."""
+    value: float
+    low: float
+    high: float
+
+
+@dataclass(frozen=True)
+class VersionCounts:
+    version: str | None
+    picked: int
+    failed: int
+    success_rate: Estimate | None
+    cycle_s: Estimate | None
+
+
+@dataclass(frozen=True)
+class VersionStatus(VersionCounts):
+    declared: bool
+    brains: int
+    robots: int
+
+
+@dataclass(frozen=True)
+class ModelStatus:
+    pool: str
+    versions: Sequence[VersionStatus]
+    rollout: Rollout | None
+    changing_brains: int
+    mixed_attempts: int
+
+
+@dataclass(frozen=True)
+class Comparison:
+    baseline: VersionCounts
+    candidate: VersionCounts
+    success_change: Estimate | None
+    cycle_ratio: Estimate | None
+    success_verdict: Verdict
+    cycle_verdict: Verdict
+
+
+# The records that other records contain, by their names in annotations.
+_NESTED_TYPES: dict[str, type] = {nested_type.__name__: nested_type for nested_type in (
+    Attempt, AttemptTrace, Estimate, Rollout, Stage, Timings, VersionCounts, VersionStatus)}
+
+
 def parse_record(record_type: type[_Record], values: Mapping[str, Any]) -> _Record:
     """Ignores the fields that a newer server adds."""
     arguments = {}
@@ -206,16 +279,14 @@ def parse_record(record_type: type[_Record], values: Mapping[str, Any]) -> _Reco
         value = values.get(name, getattr(record_type, name, None))
         if annotation.startswith("datetime") and value is not None:
             value = datetime.fromisoformat(value.replace("Z", "+00:00"))
-        elif annotation == "Sequence[Attempt]":
-            value = tuple(parse_record(Attempt, attempt) for attempt in value)
-        elif annotation == "Sequence[AttemptTrace]":
-            value = tuple(parse_record(AttemptTrace, attempt) for attempt in value)
-        elif annotation == "Timings | None" and value is not None:
-            value = parse_record(Timings, value)
+        elif sequence := re.fullmatch(r"Sequence\[(\w+)]", annotation):
+            item_type = _NESTED_TYPES.get(sequence[1])
+            value = tuple(parse_record(item_type, item) if item_type else item
+                          for item in value or ())
+        elif (nested_type := _NESTED_TYPES.get(annotation.removesuffix(" | None"))) and value:
+            value = parse_record(nested_type, value)
         elif annotation == "Mapping[str, Quantiles | None]":
             value = {part: item and parse_record(Quantiles, item) for part, item in value.items()}
-        elif annotation in ("Sequence[str]", "Sequence[int]"):
-            value = tuple(value)
         elif annotation == "date":
             value = date.fromisoformat(values[name])
         arguments[name] = value

@@ -17,17 +17,19 @@ from urllib.parse import quote, urlencode
 from fleetbrain._connection import create_connection, open_connection
 from fleetbrain._recent_picks import RecentPicks
 from fleetbrain._records import (
-    Attempt, AttemptTrace, DayCounts, Event, EventPage, Group, Hold, NewTask, Pick, PickPage,
-    Quantiles, Resolution, ResolveResult, SubmitResult, Task, TaskState, TaskTrace, Timings,
-    UnreportedRobot, parse_record)
+    Attempt, AttemptTrace, Comparison, DayCounts, Estimate, Event, EventPage, Group, Hold,
+    ModelStatus, NewTask, Pick, PickPage, Quantiles, Resolution, ResolveResult, Rollout, Stage,
+    SubmitResult, Task, TaskState, TaskTrace, Timings, UnreportedRobot, VersionCounts,
+    VersionStatus, parse_record)
 from fleetbrain._responses import is_unsupported_request, read_detail
 from fleetbrain._takeover import Observation, Takeover, Tensor
 
 __all__ = [
-    "ApiError", "Attempt", "AttemptTrace", "Client", "DayCounts", "Event", "EventPage", "Group",
-    "Hold", "NewTask", "Observation", "Pick", "PickPage", "Quantiles", "Resolution",
-    "ResolveResult", "SubmitResult", "Takeover", "Task", "TaskState", "TaskTrace", "Tensor",
-    "Timings", "UnavailableError", "UnreportedRobot"]
+    "ApiError", "Attempt", "AttemptTrace", "Client", "Comparison", "DayCounts", "Estimate", "Event",
+    "EventPage", "Group", "Hold", "ModelStatus", "NewTask", "Observation", "Pick", "PickPage",
+    "Quantiles", "Resolution", "ResolveResult", "Rollout", "Stage", "SubmitResult", "Takeover",
+    "Task", "TaskState", "TaskTrace", "Tensor", "Timings", "UnavailableError", "UnreportedRobot",
+    "VersionCounts", "VersionStatus"]
 
 _BULK_SIZE = 1000
 # A brain may take 3 s for each slice of 256 KiB, in which it counts 256 more bytes for each task.
@@ -60,6 +62,10 @@ def _make_task_path(task_id: str) -> str:
     if not task_id:
         raise ValueError("task_id must not be empty")
     return f"/tasks/{quote(task_id, safe='')}"
+
+
+def _make_model_path(pool: str) -> str:
+    return f"/pools/{quote(pool, safe='')}/model"
 
 
 def _convert_dataclass(value: Any) -> dict[str, Any]:
@@ -119,6 +125,7 @@ class Client:
         self._connection_index = random.randrange(len(url_list))
         self._headers = {"Authorization": f"Bearer {token.strip()}",
                          "Content-Type": "application/json"}
+        self._site = site
         self._site_path = f"/v1/sites/{quote(site, safe='')}"
         self._retry_timeout_s = retry_timeout_s
 
@@ -255,6 +262,50 @@ class Client:
                               body=body)
 
         return Takeover(post, force, reason)
+
+    def get_model(self, pool: str = "default") -> ModelStatus:
+        """Returns the pool's model versions and its newest rollout (docs/rollouts.md)."""
+        return parse_record(ModelStatus, self._call("GET", _make_model_path(pool)))
+
+    def compare_versions(self, baseline: str | None = None, candidate: str | None = None, *,
+                         pool: str = "default") -> Comparison:
+        """The default versions are those of the newest rollout."""
+        return parse_record(Comparison, self._call("GET", _make_model_path(pool) + "/compare",
+                                                   {"baseline": baseline, "candidate": candidate}))
+
+    def start_rollout(self, version: str, *, pool: str = "default", stages: Sequence[Stage] = (),
+                      robots: Iterable[int] = (), stage_duration_s: int | None = None,
+                      min_attempts: int | None = None, max_slowdown_percent: int | None = None,
+                      reason: str | None = None) -> ModelStatus:
+        """Returns before any brain has loaded `version`. This site's `robots` get it first.
+
+        Like the next two methods, it needs the role admin for all sites, and also acts on each
+        site that shares brains with this one.
+        """
+        # With an id, a late copy of the request cannot restart a rollout that has stopped.
+        newest = self.get_model(pool).rollout
+        is_repeated = newest and (newest.state, newest.new_version) == ("running", version)
+        return self._change_model(pool, "/rollout", reason, {
+            "version": version, "id": (newest.id if newest else 0) + (0 if is_repeated else 1),
+            "stages": list(stages),
+            "robots": [{"site": self._site, "robot": robot} for robot in robots],
+            "stage_duration_s": stage_duration_s, "min_attempts": min_attempts,
+            "max_slowdown_percent": max_slowdown_percent})
+
+    def approve_rollout(self, rollout: Rollout, *, pool: str = "default",
+                        reason: str | None = None) -> ModelStatus:
+        """Ends the stage that `rollout` shows, and no later one."""
+        return self._change_model(pool, "/approve", reason,
+                                  {"id": rollout.id, "stage": rollout.stage})
+
+    def roll_back_version(self, version: str, *, pool: str = "default",
+                          reason: str | None = None) -> ModelStatus:
+        """Returns the pool from `version`, which must be that of its newest rollout."""
+        return self._change_model(pool, "/rollback", reason, {"version": version})
+
+    def _change_model(self, pool: str, action: str, reason: str | None, body: Any) -> ModelStatus:
+        return parse_record(ModelStatus, self._call("POST", _make_model_path(pool) + action,
+                                                    {"reason": reason}, body=body))
 
     def _post_in_pages(self, result_type: type[_Record], collection: str, values: Sequence[Any],
                        reason: str | None = None) -> list[_Record]:

@@ -5,6 +5,7 @@
 #include "ledger/numbering/generation.h"
 #include "ledger/state/responses.h"
 #include "server/metric_list.h"
+#include "server/model_metrics.h"
 #include "server/server_status.h"
 #include "server/timing_metrics.h"
 #include "support/common/text.h"
@@ -224,6 +225,7 @@ void add_site_metrics(const proto::SiteStatus& site, const std::string& name, Me
   list.add_metric("fleetbrain_site_suspended_robots", "Robots suspended for failed grasps.",
                   site.suspended_robot_count(), {{"site", name}});
   add_recovery_metrics(site, name, list);
+  add_model_metrics(site, name, list);
   list.add_metric("fleetbrain_site_task_alarms", "Tasks with an alarm.", site.alarm_count(),
                   {{"site", name}});
   if (!site.history().empty() && site.history(0).tick_count() > 0) {

@@ -8,6 +8,7 @@ from typing import Any
 
 import pytest
 from fleet_run import FleetRun
+from fleetbrain.client import ApiError, Client, Stage
 from guide_example import run_guide_example
 from local_cluster import LocalCluster, wait_until
 
@@ -64,6 +65,32 @@ def test_crashing_canary_is_rolled_back_and_quarantines_no_robot(cluster: LocalC
         assert re.search(r"has stopped: on brain \d, version crashing", result.stderr)
         assert count_brains(cluster) == {"v1": 3}
         assert cluster.run_json_command("robot", "list", "north", "--mode", "quarantined") == []
+    metrics = cluster.send_request("GET", "/metrics", brain_id=cluster.find_leader()).text
+    labels = 'site="north",pool="default",version='
+    assert f'fleetbrain_site_rollout_stopped{{{labels}"crashing",rollout="1"}} 1' in metrics
+    assert f'fleetbrain_site_version_brains{{{labels}"v1"}} 3' in metrics
+
+
+def test_python_client_runs_a_rollout(cluster: LocalCluster) -> None:
+    client = Client(cluster.get_api_url(), cluster.token, "north")
+    with client, FleetRun(cluster, "north", robot_count=2, duration_s=600,
+                          tasks_per_robot_hour=900):
+        with pytest.raises(ApiError, match="does not declare version v3"):
+            client.start_rollout("v3")
+        client.start_rollout("v2", robots=[1], stages=[Stage(100)], stage_duration_s=0,
+                             min_attempts=1, max_slowdown_percent=10_000)
+        rollout = wait_until(lambda: (rollout := client.get_model().rollout) and
+                             (rollout if rollout.waits_for == "approval" else None))
+        assert rollout.stages == (Stage(0, hold=True), Stage(100))
+        pick = wait_until(lambda: next((pick for pick in client.read_picks().picks
+                                        if pick.model_versions == ("v2",)), None))
+        assert client.get_task(pick.task_id).attempts[-1].model_versions == ("v2",)
+        comparison = client.compare_versions()
+        assert (comparison.candidate.version, comparison.success_verdict) == ("v2", "too_few")
+        approved = client.approve_rollout(rollout).rollout
+        assert approved and approved.stage == 1
+        stopped = client.roll_back_version("v2", reason="test").rollout
+        assert stopped and stopped.stop_reason == "an operator has rolled it back"
 
 
 def test_model_that_does_not_load_stops_its_rollout(

@@ -1,0 +1,57 @@
+#include "server/model_metrics.h"
+
+#include "config/pools.h"
+#include "ledger/state/model_records.h"
+#include "protocol/rollout_order.h"
+
+namespace fleetbrain {
+namespace {
+
+void add_version_metrics(const proto::VersionStatus& version, const proto::VersionCounts& counts,
+                         const Labels& labels, MetricList& list) {
+  list.add_metric("fleetbrain_site_version_brains", "The site's brains with the model version.",
+                  version.brain_count(), labels);
+  list.add_metric("fleetbrain_site_version_robots", "The site's robots on those brains.",
+                  version.robot_count(), labels);
+  list.add_metric("fleetbrain_site_version_picks_total",
+                  "Picks of the model version. Each rollout resets it.", counts.picked_count(),
+                  labels);
+  list.add_metric("fleetbrain_site_version_failed_attempts_total",
+                  "Failed attempts of the model version. Each rollout resets it.",
+                  counts.failed_count(), labels);
+}
+
+void add_rollout_metrics(const proto::ModelStatus& status, const Labels& labels, MetricList& list) {
+  const proto::Rollout& rollout = status.model().rollout();
+  list.add_metric("fleetbrain_site_rollout_running", "1 until the rollout completes or stops.",
+                  is_rollout_running(rollout) ? 1 : 0, labels);
+  list.add_metric("fleetbrain_site_rollout_stopped", "1 if the rollout has stopped by itself.",
+                  is_rollout_stopped(rollout) && rollout.stop_reason() != kManualStopReason ? 1 : 0,
+                  labels);
+  list.add_metric("fleetbrain_site_rollout_blocked", "1 while a brain cannot change its version.",
+                  status.wait() == proto::ModelStatus::WAIT_OBSTACLE ? 1 : 0, labels);
+}
+
+}  // namespace
+
+void add_model_metrics(const proto::SiteStatus& site, const std::string& site_name,
+                       MetricList& list) {
+  for (const proto::PoolStatus& pool : site.pools()) {
+    const auto make_labels = [&](const std::string& version) {
+      return Labels{
+          {"site", site_name}, {"pool", format_pool_name(pool.name())}, {"version", version}};
+    };
+    const proto::PoolModel& model = pool.model().model();
+    for (const proto::VersionStatus& version : pool.model().versions()) {
+      add_version_metrics(version, get_version_counts(model, version.name()),
+                          make_labels(version.name()), list);
+    }
+    if (model.rollout().id() != 0) {
+      Labels labels = make_labels(model.rollout().new_version());
+      labels.emplace_back("rollout", std::to_string(model.rollout().id()));
+      add_rollout_metrics(pool.model(), labels, list);
+    }
+  }
+}
+
+}  // namespace fleetbrain
