@@ -21,7 +21,7 @@ class BrainCore::Implementation {
                  const ClusterSecrets& cluster_secrets, const SecretKey& random_seed,
                  BrainEnvironment& brain_environment)
       : environment(brain_environment),
-        models(brain_id),
+        models(brain_id, std::bind_front(&FaultIsolation::is_input_at_fault, &isolation)),
         channels(environment),
         isolation(environment, SecureRandom(random_seed).draw_integer()),
         scheduler(now, config, brain_id, cluster_secrets, channels, robots, isolation, environment),
@@ -35,7 +35,7 @@ class BrainCore::Implementation {
   void update_links(const ClusterConfig& config) {
     channels.update_config(config);
     ledger_link.update_config(config);
-    models.update_config(config.policy);
+    models.update_config(config.policy, config.control.horizon);
     scheduler.set_model_version(models.get_version());
   }
 
@@ -43,10 +43,10 @@ class BrainCore::Implementation {
     if (!models.has_rollout()) {
       return;
     }
-    if (const std::string fault = scheduler.take_model_fault(now); !fault.empty()) {
-      models.record_fault(now, fault);
+    if (const std::optional<ModelFault> fault = scheduler.take_model_fault(now)) {
+      models.record_fault(now, *fault);
     }
-    if (models.advance_phase(now, scheduler.get_model_usage())) {
+    if (models.advance_phase(now, scheduler.get_model_usage(now))) {
       scheduler.replace_model(models.get_version());
       environment.load_model(models.get_version());
     }

@@ -15,6 +15,16 @@ constexpr Duration kOrderLifetime = 3 * kLoadReportInterval;
 constexpr Duration kDirectiveLifetime = 5s;
 // An attempt can wait for a person. Its robot then moves to its standby.
 constexpr Duration kRetirementTimeout = 60s;
+// Until the leaders know of a retirement, and the tasks that they assigned before have arrived.
+constexpr Duration kAssignmentDelay = 4 * kLoadReportInterval;
+// With four horizons: a failover, a trial that hangs until its timeout, and the relay of its
+// result.
+constexpr Duration kVerdictTimeout = 8s;
+// Until a quarantine has reached this brain through a leader.
+constexpr Duration kQuarantineRelayDelay = 4 * kLoadReportInterval;
+// Hosts and sound models stall now and then.
+constexpr std::size_t kMaxStallCount = 2;
+constexpr Duration kStallMemory = 10min;
 // Robots that have not left by then have no other brain.
 constexpr Duration kModelDrainTimeout = 20s;
 constexpr Duration kLoadRetryDelay = 60s;
@@ -22,7 +32,8 @@ constexpr std::size_t kMaxModelErrorBytes = 400;
 
 }  // namespace
 
-void ModelSwitch::update_config(const PolicyConfig& policy) {
+void ModelSwitch::update_config(const PolicyConfig& policy, Duration horizon) {
+  horizon_ = horizon;
   const auto names = std::views::keys(policy.versions);
   declared_versions_ = {names.begin(), names.end()};
   if (version_.empty()) {
@@ -40,9 +51,20 @@ void ModelSwitch::handle_directive(BrainTime now, SiteId site_id,
       is_more_advanced(directive.rollout(), report_.rollout())) {
     failed_version_.clear();
     report_.clear_obstacle();
+    end_suspicion();
   }
   if (is_more_advanced(directive.rollout(), report_.rollout())) {
     *report_.mutable_rollout() = directive.rollout();
+  }
+  if (auto& suspects = *report_.mutable_suspects(); suspicion_ && !suspects.empty()) {
+    const auto is_served = [&](const proto::Rollout::Robot& robot) {
+      return robot.site_id() == site_id.value &&
+             std::ranges::count(directive.served_suspect_ids(), robot.robot_id()) > 0;
+    };
+    suspects.erase(std::remove_if(suspects.begin(), suspects.end(), is_served), suspects.end());
+    if (suspects.empty()) {
+      suspicion_->deadline = std::min(suspicion_->deadline, now + kQuarantineRelayDelay);
+    }
   }
   if (!directive.target_version().empty() &&
       !is_more_advanced(report_.rollout(), directive.rollout())) {
@@ -55,7 +77,9 @@ void ModelSwitch::follow_order(BrainTime now, const std::string& version) {
     order_expiry_ = std::max(order_expiry_, now + kOrderLifetime);
   } else if (!declared_versions_.contains(version)) {
     report_.set_obstacle("its configuration file does not declare version " + version);
-  } else if (phase_ == Phase::kServing && version != version_ && version != failed_version_) {
+  } else if (phase_ == Phase::kServing && version != version_ && version != failed_version_ &&
+             !suspicion_) {
+    task_time_ = now;
     report_.set_target_version(version);
     order_expiry_ = now + kOrderLifetime;
     enter_phase(now, Phase::kRetiring);
@@ -63,45 +87,96 @@ void ModelSwitch::follow_order(BrainTime now, const std::string& version) {
 }
 
 bool ModelSwitch::is_canary() const {
+  return has_rollout() && version_ == report_.rollout().new_version() && is_on_trial();
+}
+
+bool ModelSwitch::is_on_trial() const {
   const proto::Rollout& rollout = report_.rollout();
-  return has_rollout() && version_ == rollout.new_version() && !is_rollout_complete(rollout) &&
+  return !is_rollout_complete(rollout) &&
          std::ranges::any_of(std::views::values(directives_), [&](const SiteDirective& site) {
            return is_same_rollout(site.directive.rollout(), rollout) && site.directive.is_canary();
          });
 }
 
-void ModelSwitch::stop_rollout(const std::string& description, bool aborts_attempts) {
-  if (proto::Rollout& rollout = *report_.mutable_rollout();
-      is_rollout_running(rollout) && version_ == rollout.new_version()) {
-    rollout.set_stop_reason("on brain " + std::to_string(brain_id_.value) + ", version " +
-                            version_ + " " + description.substr(0, kMaxModelErrorBytes));
+std::string ModelSwitch::describe_fault(const std::string& description) const {
+  return "on brain " + std::to_string(brain_id_.value) + ", version " + version_ + " " +
+         description.substr(0, kMaxModelErrorBytes);
+}
+
+void ModelSwitch::stop_rollout(const std::string& reason, bool aborts_attempts) {
+  if (proto::Rollout& rollout = *report_.mutable_rollout(); is_rollout_running(rollout)) {
+    rollout.set_stop_reason(reason);
     rollout.set_aborts_attempts(aborts_attempts);
   }
 }
 
 // Once the new version has most robots, one bad input could take it from every brain in turn. Only
 // a canary therefore returns without an order.
-void ModelSwitch::record_fault(BrainTime now, const std::string& description) {
-  if (!has_rollout()) {
+void ModelSwitch::record_fault(BrainTime now, const ModelFault& fault) {
+  const proto::Rollout& rollout = report_.rollout();
+  if (!has_rollout() || version_ != rollout.new_version() ||
+      std::ranges::any_of(fault.requests, is_input_at_fault_)) {
     return;
   }
-  stop_rollout(description, /*aborts_attempts=*/is_canary());
-  if (const std::string& old_version = report_.rollout().old_version();
-      is_canary() && phase_ <= Phase::kDraining && declared_versions_.contains(old_version)) {
-    report_.set_target_version(old_version);
+  if (fault.requests.empty() && !fault.is_stall) {
+    stop_rollout(describe_fault(fault.description), /*aborts_attempts=*/is_canary());
+  } else if (!is_canary() && !fault.is_stall) {
+    stop_rollout(describe_fault(fault.description), /*aborts_attempts=*/false);
+  } else if (!suspicion_ || (suspicion_->fault.is_stall && !fault.is_stall)) {
+    suspicion_ = {fault, now + kVerdictTimeout + 4 * horizon_};
+    report_.set_suspicion(describe_fault(fault.description));
+    report_.clear_suspects();
+    for (const RequestContext& request : fault.requests) {
+      proto::Rollout::Robot& robot = *report_.add_suspects();
+      robot.set_site_id(get_site_id(request.robot_key).value);
+      robot.set_robot_id(get_robot_id(request.robot_key).value);
+    }
+  }
+  if (is_canary() && phase_ <= Phase::kDraining &&
+      declared_versions_.contains(rollout.old_version())) {
+    report_.set_target_version(rollout.old_version());
     order_expiry_ = BrainTime::max();
     enter_phase(now, Phase::kDraining);
   }
 }
 
+void ModelSwitch::judge_suspicion(BrainTime now, const ModelUsage& usage) {
+  std::erase_if(stall_times_, [&](BrainTime time) { return now - time >= kStallMemory; });
+  const ModelFault& fault = suspicion_->fault;
+  const bool is_rare_stall =
+      fault.is_stall && !usage.has_hung_batch && stall_times_.size() < kMaxStallCount;
+  if (is_rare_stall) {
+    stall_times_.push_back(now);
+  }
+  if (is_rare_stall || std::ranges::any_of(fault.requests, is_input_at_fault_)) {
+    if (phase_ == Phase::kDraining && order_expiry_ == BrainTime::max() &&
+        is_rollout_running(report_.rollout())) {
+      finish_change(now);
+    }
+  } else if (now >= suspicion_->deadline) {
+    stop_rollout(report_.suspicion(), /*aborts_attempts=*/is_on_trial());
+  } else if (is_rollout_running(report_.rollout())) {
+    return;
+  }
+  end_suspicion();
+}
+
+void ModelSwitch::end_suspicion() {
+  suspicion_.reset();
+  report_.clear_suspicion();
+  report_.clear_suspects();
+}
+
 void ModelSwitch::record_worker_failure(BrainTime now, const std::string& error) {
   if (phase_ != Phase::kLoading) {
-    return record_fault(now, "failed: " + error);
+    return record_fault(now, {"failed: " + error});
   }
   if (fallback_version_.empty()) {
     return finish_change(now);
   }
-  stop_rollout("did not load: " + error, /*aborts_attempts=*/false);
+  if (version_ == report_.rollout().new_version()) {
+    stop_rollout(describe_fault("did not load: " + error), /*aborts_attempts=*/false);
+  }
   report_.set_obstacle("version " + version_ +
                        " did not load: " + error.substr(0, kMaxModelErrorBytes));
   failed_version_ = version_;
@@ -130,6 +205,10 @@ bool ModelSwitch::advance_phase(BrainTime now, const ModelUsage& usage) {
     failed_version_.clear();
     report_.clear_obstacle();
   }
+  if (suspicion_) {
+    judge_suspicion(now, usage);
+  }
+  task_time_ = usage.has_task ? now : task_time_;
   // The file can name a version that a rollout has replaced.
   if (const std::string& stable_version = get_stable_version(rollout);
       !std::exchange(has_checked_start_version_, true) && !usage.has_served &&
@@ -144,7 +223,9 @@ bool ModelSwitch::advance_phase(BrainTime now, const ModelUsage& usage) {
         (phase_ == Phase::kDraining && is_ordered && age >= kModelDrainTimeout)) {
       finish_change(now);
     } else if (phase_ == Phase::kRetiring) {
-      enter_phase(now, !usage.has_task || age >= kRetirementTimeout ? Phase::kDraining : phase_);
+      enter_phase(now, now - task_time_ >= kAssignmentDelay || age >= kRetirementTimeout
+                           ? Phase::kDraining
+                           : phase_);
     } else if (age >= ShutdownSequence::kMinDrainTime && (usage.robot_count == 0 || !is_ordered)) {
       enter_phase(now, Phase::kUnloading);
     }

@@ -69,7 +69,8 @@ Result<> run_brain_list(const GlobalOptions& options) {
   RETURN_IF_ERROR(rows);
   print_rows(options, *rows,
              {"id", "zone", "rack", "api", "state", "robots", "active_robots", "idle_robots",
-              "shed_robots", "load", "rate_hz", "idle_rate_hz", "version", "ledgers", "detail"});
+              "shed_robots", "load", "rate_hz", "idle_rate_hz", "pool", "model_version", "version",
+              "ledgers", "detail"});
   return {};
 }
 

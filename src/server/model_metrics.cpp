@@ -1,11 +1,23 @@
 #include "server/model_metrics.h"
 
+#include "api/robot_names.h"
 #include "config/pools.h"
 #include "ledger/state/model_records.h"
 #include "protocol/rollout_order.h"
 
 namespace fleetbrain {
 namespace {
+
+void add_pool_metrics(const proto::PoolStatus& pool, Labels labels, MetricList& list) {
+  list.add_metric("fleetbrain_site_pool_queued_tasks", "Queued tasks with the pool's label.",
+                  pool.queued_task_count(), labels);
+  labels.emplace_back("mode", "");
+  for (int mode = 0; mode < std::ssize(kRobotModeNames); ++mode) {
+    labels.back().second = kRobotModeNames.at(mode);
+    list.add_metric("fleetbrain_site_pool_robots", "The pool's robots by mode.",
+                    mode < pool.robot_counts_size() ? pool.robot_counts(mode) : 0, labels);
+  }
+}
 
 void add_version_metrics(const proto::VersionStatus& version, const proto::VersionCounts& counts,
                          const Labels& labels, MetricList& list) {
@@ -37,6 +49,7 @@ void add_rollout_metrics(const proto::ModelStatus& status, const Labels& labels,
 void add_model_metrics(const proto::SiteStatus& site, const std::string& site_name,
                        MetricList& list) {
   for (const proto::PoolStatus& pool : site.pools()) {
+    add_pool_metrics(pool, {{"site", site_name}, {"pool", format_pool_name(pool.name())}}, list);
     const auto make_labels = [&](const std::string& version) {
       return Labels{
           {"site", site_name}, {"pool", format_pool_name(pool.name())}, {"version", version}};

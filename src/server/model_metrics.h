@@ -7,7 +7,7 @@
 
 namespace fleetbrain {
 
-// Each pool's model versions and rollout, as the site's leader sees them.
+// Each pool's robots, tasks, model versions and rollout, as the site's leader sees them.
 void add_model_metrics(const proto::SiteStatus& site, const std::string& site_name,
                        MetricList& list);
 

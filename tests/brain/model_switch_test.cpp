@@ -11,7 +11,7 @@ using testing::HasSubstr;
 class ModelSwitchTest : public testing::Test {
  protected:
   ModelSwitchTest() {
-    models.update_config({.model_version = "v1", .versions = {{"v1", {}}, {"v2", {}}}});
+    models.update_config({.model_version = "v1", .versions = {{"v1", {}}, {"v2", {}}}}, 500ms);
     proto::Rollout& rollout = *directive.mutable_rollout();
     rollout.set_id(1);
     rollout.set_old_version("v1");
@@ -38,7 +38,8 @@ class ModelSwitchTest : public testing::Test {
     return report.model();
   }
 
-  ModelSwitch models{BrainId{7}};
+  bool is_input_at_fault = false;
+  ModelSwitch models{BrainId{7}, [this](const RequestContext&) { return is_input_at_fault; }};
   proto::ModelDirective directive;
   ModelUsage usage{.has_served = true, .is_loaded = true};
   BrainTime now;
@@ -62,7 +63,7 @@ TEST_F(ModelSwitchTest, LoadsOnlyAfterTheAttemptsTheRobotsAndTheBatchesHaveEnded
 
 TEST_F(ModelSwitchTest, ServesAgainOnceNoLeaderRepeatsTheOrder) {
   usage.robot_count = 1;
-  run_reports(1s);
+  run_reports(1250ms);
   EXPECT_TRUE(models.is_draining());
   EXPECT_FALSE(run_reports(1s, /*has_leader=*/false));
   EXPECT_FALSE(models.is_draining());
@@ -70,7 +71,7 @@ TEST_F(ModelSwitchTest, ServesAgainOnceNoLeaderRepeatsTheOrder) {
 
 TEST_F(ModelSwitchTest, FailedCanaryRevertsWithoutALeaderAndTellsEverySite) {
   run_reports(5s);
-  models.record_fault(now, "crashed");
+  models.record_fault(now, {"crashed"});
   EXPECT_TRUE(run_reports(5s, /*has_leader=*/false));
   EXPECT_EQ(models.get_version(), "v1");
   EXPECT_EQ(get_report(SiteId{1}).rollout().stop_reason(), "on brain 7, version v2 crashed");
@@ -80,9 +81,66 @@ TEST_F(ModelSwitchTest, FailedCanaryRevertsWithoutALeaderAndTellsEverySite) {
 TEST_F(ModelSwitchTest, FailureOfAVersionWithMostRobotsAwaitsAnOrder) {
   directive.set_is_canary(false);
   run_reports(5s);
-  models.record_fault(now, "crashed");
+  models.record_fault(now, {"crashed"});
   EXPECT_FALSE(run_reports(5s));
   EXPECT_THAT(get_report().rollout().stop_reason(), HasSubstr("crashed"));
+}
+
+TEST_F(ModelSwitchTest, DrainsOnlyOnceNoAssignedTaskCanStillArrive) {
+  run_reports(750ms);
+  EXPECT_EQ(get_report().target_version(), "v2");
+  EXPECT_FALSE(models.is_draining());
+}
+
+TEST_F(ModelSwitchTest, CrashOnAnInputStopsTheRolloutIfTheOldVersionRunsThatInput) {
+  run_reports(5s);
+  models.record_fault(now, {"crashed", {RequestContext{}}});
+  EXPECT_TRUE(run_reports(5s));
+  EXPECT_EQ(models.get_version(), "v1");
+  EXPECT_EQ(get_report().suspicion(), "on brain 7, version v2 crashed");
+  EXPECT_EQ(get_report().rollout().stop_reason(), "");
+  EXPECT_FALSE(run_reports(10s));
+  EXPECT_EQ(get_report().rollout().stop_reason(), "on brain 7, version v2 crashed");
+  EXPECT_TRUE(get_report().rollout().aborts_attempts());
+}
+
+TEST_F(ModelSwitchTest, StopsSoonOnceTheOldVersionServesEverySuspect) {
+  run_reports(5s);
+  models.record_fault(now, {"crashed",
+                            {{.robot_key = make_robot_key(SiteId{0}, RobotId{4})},
+                             {.robot_key = make_robot_key(SiteId{0}, RobotId{5})}}});
+  directive.add_served_suspect_ids(4);
+  run_reports(3s);
+  EXPECT_EQ(get_report().rollout().stop_reason(), "");
+  directive.add_served_suspect_ids(5);
+  run_reports(1250ms);
+  EXPECT_THAT(get_report().rollout().stop_reason(), HasSubstr("crashed"));
+}
+
+TEST_F(ModelSwitchTest, InputThatAlsoFailsTheOldVersionStopsNoRollout) {
+  run_reports(5s);
+  models.record_fault(now, {"crashed", {RequestContext{}}});
+  run_reports(5s);
+  is_input_at_fault = true;
+  run_reports(20s);
+  EXPECT_EQ(models.get_version(), "v2");
+  models.record_fault(now, {"crashed", {RequestContext{}}});
+  EXPECT_FALSE(run_reports(20s));
+  EXPECT_EQ(get_report().rollout().stop_reason() + get_report().suspicion(), "");
+}
+
+TEST_F(ModelSwitchTest, OnlyFrequentStallsStopTheRollout) {
+  run_reports(5s);
+  const auto stall = [&](Duration interval) {
+    models.record_fault(now, {"stalled", {RequestContext{}}, /*is_stall=*/true});
+    return run_reports(interval);
+  };
+  for (const Duration interval : {6min, 6min, 6min, 1min}) {
+    EXPECT_FALSE(stall(interval));
+  }
+  EXPECT_EQ(get_report().rollout().stop_reason(), "");
+  EXPECT_TRUE(stall(1min));
+  EXPECT_THAT(get_report().rollout().stop_reason(), HasSubstr("stalled"));
 }
 
 TEST_F(ModelSwitchTest, UndeclaredVersionIsAnObstacle) {

@@ -101,6 +101,12 @@ TEST_F(RolloutTest, HeldStageOutlastsALeaderAndEndsByAnApproval) {
   EXPECT_EQ(count_brains("v1"), 4);
 }
 
+TEST_F(RolloutTest, CanaryHasItsStandbyOnTheOldVersion) {
+  start_rollout();
+  EXPECT_EQ(get_owner_version(1), "v2");
+  EXPECT_EQ(site.model_versions[BrainId{get_robot(1).standby().brain_id()}], "v1");
+}
+
 TEST_F(RolloutTest, RepeatedStartChangesNothingAndAnotherVersionIsRefused) {
   start_rollout();
   EXPECT_EQ(change_model(ModelRequest::ACTION_START, "v2").model_status().model().rollout().id(),

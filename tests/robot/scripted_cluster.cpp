@@ -236,6 +236,7 @@ void ScriptedCluster::reply_to_message(std::uint32_t brain_index,
       reply.set_pending_sequence(brain.sequence);
     }
     reply.set_has_capacity(brain.has_capacity && message.probe().has_owner_load());
+    reply.set_model_version_hash(hash_model_version("v" + std::to_string(reply.brain_id())));
   } else if (message.has_boot_request() && is_ledger_available) {
     reply_to_boot(message.boot_request(), *response.mutable_boot_reply());
   } else if (message.has_sync_request() && is_ledger_available) {

@@ -12,7 +12,7 @@ The alternatives were rejected by reasoning; none was built. The scenarios and t
 | A change of model | New worker processes in the running brain | A restart: it takes a ledger replica down, and needs a supervisor |
 | When an arm changes | Between attempts, by the ordinary move to its standby | At once: a policy's state and plan do not carry over, and the attempt counts for no version |
 | An order to change | A lease of three load reports | A committed order: a brain would drain for a leader that has since lost sight of the other brains |
-| A crash of a canary | The brain reverts by itself, and blames no robot. Not once most brains run the version | Always: one poisonous input would take the version from each brain in turn |
+| A crash of a canary | The brain reverts by itself, and the old version runs the same inputs. Not once most brains run the version | Always: one poisonous input would take the version from each brain in turn |
 | Stop tests | Fixed bounds of 4 standard errors, repeated after each attempt | 95% intervals: repeated tests cross them by chance. `compare` shows those, because a person looks once |
 | Counts | Five sums for each version in the site's record | A scan of the attempts: retention removes them |
 
@@ -22,16 +22,57 @@ within `max_slowdown_percent`. A version that would raise the load above 100% no
 
 **Slower than 1cf4112a's scenario assumes.** That one gave 150 brains 17 s. Here a brain first waits for its running attempts, and
 the first brain loads alone; the first attempt of the new version ended after 11 s. `rollout_fleet` therefore lasts 90 s, and the rollback is in `rollout_faults`.
-Seed 1 had 0 ppm of avoidable fallback, and 4.83 ppm after later changes (target: at most 5; the scenario's limit was raised from 0 to 5 for it). In the first run, 3 of its 21,086 attempts ran both versions, against 1cf4112a's limit of 0; the cause is not traced, and the limit is 10.
 
-**A poisonous input on a canary.** The canary takes the blame, so the robot's owner and standby can fail without a step towards its quarantine, and a sound
-version is stopped. Fuzzer seed 1053 showed it. P8 now allows two more failed batches for each rollout that is under way in the robot's pool.
+## Attempts that mixed versions
 
-**Open: a home zone without a spare brain.** A brain may change while the pool as a whole carries its robots. In `rollout_overflow`, the cloud's paths fail during
-the rollout, which completes with 117 to 1,457 ppm of avoidable fallback on seeds 1 to 5. The absent edge brain is the likely cause; it is not traced.
+`rollout_fleet` had 2 or 3 of 21,000. Listing each change of owner within an attempt showed moves that the ledger had not advised, to a standby
+that had been granted seconds before: an eviction by a full brain is the robot's own decision, and its standby need not have its version. The counts give no
+robot, so the three were not identified one by one. All paths to a second version were closed instead:
 
-**Open: too many robots move to an empty brain.** Most of those 4.83 ppm fall within 0.3 s. In the last stage, brain 5 went from 0 to 108 robots in half a second;
-it carries 33 at the nominal rate. Its idle robots were slowed, and lost up to 65 ms each. Working arms lost nothing. Probably it had just loaded the version, and
-`plan_version_change`, which has no load check, chose it at several sites before any saw its load. That part is inferred, and not fixed.
+| Path | Rule |
+|---|---|
+| An optional move: advice, eviction, a slow owner | The standby's probe reply names its version. A robot that is covered and not refused declines another one |
+| The same before the attempt's first chunk. A request to the previous owner is still answered, and its chunk runs | The robot declines until it knows its version. Without this rule, seed 1 had **32** mixed attempts, because the load check below leaves more robots waiting for a move |
+| A task reaches a brain that has just seen its last attempt end, and drains | The leader assigns none there, and the brain waits 1 s for those on their way |
 
-At e4555bed, `rollout_fleet` had 0.1 ppm on seed 1 and 0.0 on seed 2; seed 1 without the rollout had 0.0. No change since the 4.83 addressed its cause.
+Tried and removed: a brain that is about to change refused optional moves. It closed a window of one round trip, and took capacity from shed robots.
+
+## Too many robots moved to an empty brain
+
+108 robots went to a brain that carries 33. The target was the robot's new standby, which is chosen by its count of standby grants, so a new brain won every choice.
+`VersionBalancer` draws the target by spare capacity, and each site fills only its own share of it until the others can have seen that.
+
+## A poisonous input on a canary
+
+The canary took the blame, so a sound version was stopped, and P8 had to allow two more failed batches. That allowance is gone.
+
+| Option | Verdict |
+|---|---|
+| Blame the robot once the version has served another one | A version that crashes on some inputs would quarantine arms, and never be stopped |
+| Stop only after several robots have failed | Each further crash costs arms, and a rare regression passes |
+| **Run the same inputs on the old version** | Chosen. It is the trial that the robots need anyway |
+
+A canary's standby has the old version, and a canary refuses a trial that no other version has required, so the canary's failure is the first of P8's two.
+The brain reports a *suspicion*, which suspends the rollout. A quarantine of one of its robots ends it. It becomes a stop when the leader has seen the old version serve all of them,
+when a second brain reports one, or after 8 s and four horizons. With the timeout alone, `canary_beside_an_empty_site` had not stopped by its end.
+The price: an attempt on a canary whose machine fails, or whose batch overruns, always changes its version.
+
+With a rollout and a bad input forced into each fuzzer seed, the first form failed P8 on 4 of 300, because a draining canary still ran trials.
+Refusing them only while it drained left slow inputs, which a canary forgave as stalls: 3 of 500.
+
+One stall of about a horizon also stopped a version. A brain now forgives two in 10 minutes.
+
+## A WAN failure during a change
+
+`rollout_overflow`, avoidable fallback in ppm. Nearly all of it is in the first second of the WAN's failure, while one of four home brains changes.
+
+| | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| Without a rollout, at b8ca1118 | 404 | 77 | 148 |
+| With it, at b8ca1118 | 1,457 | | |
+| Standbys of the old version, and the load check | 2,787, and a P4 violation | 822 | 1,049 |
+| Brains behind a failed path are no capacity for a change; a changing brain accepts moves | 1,989 | 1,212 | 1,126 |
+| A remote owner's standby can have any version, unless the owner is a canary | 851 | 372 | 403 |
+
+The version's preference had put all cloud robots' standbys on two of the four home brains. Spreading them costs mixed attempts in a failure: 57 to 81 of about 7,200, against 14 to 51.
+What remains is the absent brain; only a spare one removes that.

@@ -30,11 +30,18 @@ void CanaryMonitor::record_batch(const FinishedBatch& batch, const Result<>& res
   }
   const auto exception = std::ranges::find(faults, true, &InputFault::has_raised);
   if (batch.verdict == BatchVerdict::kFailed) {
-    fault_ = "failed: " + result.error().message;
+    fault_ = {"failed: " + result.error().message, batch.request_contexts};
   } else if (exception != faults.end()) {
-    fault_ = "raised: " + exception->message;
+    fault_ = {"raised: " + exception->message};
+    for (const InputFault& fault : faults) {
+      if (fault.has_raised && fault.input_index < batch.request_contexts.size()) {
+        fault_->requests.push_back(batch.request_contexts[fault.input_index]);
+      }
+    }
   } else if (batch.verdict == BatchVerdict::kUnusablySlow) {
-    fault_ = "took " + std::to_string(batch.duration / 1ms) + " ms for a batch";
+    fault_ = fault_.value_or(
+        ModelFault{"took " + std::to_string(batch.duration / 1ms) + " ms for a batch",
+                   batch.request_contexts, /*is_stall=*/true});
   } else if (has_usable_chunk) {
     if (batch.has_task && !batch.request_contexts.empty()) {
       unserved_robots_.clear();
@@ -47,7 +54,7 @@ void CanaryMonitor::record_batch(const FinishedBatch& batch, const Result<>& res
       }
     }
     if (unserved_robots_.size() > kMaxUnservedRobotCount) {
-      fault_ = "had no usable chunk for " + std::to_string(unserved_robots_.size()) + " robots";
+      fault_ = {"had no usable chunk for " + std::to_string(unserved_robots_.size()) + " robots"};
       unserved_robots_.clear();
     }
   }

@@ -3,6 +3,7 @@
 #include <deque>
 #include <string>
 
+#include "brain/model_switch.h"
 #include "brain/scheduler/cost_model.h"
 #include "brain/scheduler/worker_batch.h"
 #include "fleetbrain/policy.h"
@@ -18,10 +19,9 @@ class CanaryMonitor {
   void record_batch(const FinishedBatch& batch, const Result<>& result,
                     std::span<const InputFault> faults, bool has_usable_chunk);
 
-  // Describes a crash, an exception, an overrun or a run of unusable chunks since the last call;
-  // empty if there was none.
-  std::string take_fault() { return std::exchange(fault_, {}); }
-  [[nodiscard]] bool has_fault() const { return !fault_.empty(); }
+  // A crash, an exception, an overrun or a run of unusable chunks since the last call.
+  std::optional<ModelFault> take_fault() { return std::exchange(fault_, {}); }
+  [[nodiscard]] bool has_fault() const { return fault_.has_value(); }
   // See ModelReport.
   [[nodiscard]] std::uint64_t get_batch_count() const { return batch_count_; }
   [[nodiscard]] double get_log_slowdown_sum() const { return log_slowdown_sum_; }
@@ -32,7 +32,7 @@ class CanaryMonitor {
   bool is_watching_ = false;
   CostModel reference_;
   Duration negligible_time_{};
-  std::string fault_;
+  std::optional<ModelFault> fault_;
   std::vector<RobotKey> unserved_robots_;  // Since the last batch with a usable chunk.
   std::deque<double> recent_log_slowdowns_;
   std::uint64_t batch_count_ = 0;

@@ -49,22 +49,30 @@ void ChunkScheduler::replace_model(const std::string& version) {
   dispatcher_.drop_calibration_inputs();
 }
 
-std::string ChunkScheduler::take_model_fault(BrainTime now) {
-  std::string fault = state_.canary.take_fault();
-  if (fault.empty() && state_.workers.count_usable_workers(now) <
-                           state_.workers.count_workers(WorkerState::kReady)) {
-    fault = state_.workers.is_policy_too_slow() ? "is too slow for the horizon" : "hung in a batch";
+std::optional<ModelFault> ChunkScheduler::take_model_fault(BrainTime now) {
+  std::optional<ModelFault> fault = state_.canary.take_fault();
+  if (!fault && has_hung_batch(now)) {
+    fault = state_.workers.is_policy_too_slow()
+                ? ModelFault{"is too slow for the horizon"}
+                : ModelFault{"hung in a batch", state_.workers.list_overdue_requests(),
+                             /*is_stall=*/true};
   }
   return fault;
 }
 
-ModelUsage ChunkScheduler::get_model_usage() const {
+bool ChunkScheduler::has_hung_batch(BrainTime now) const {
+  return state_.workers.count_usable_workers(now) <
+         state_.workers.count_workers(WorkerState::kReady);
+}
+
+ModelUsage ChunkScheduler::get_model_usage(BrainTime now) const {
   const std::vector<RobotService*>& robots = state_.admission.get_robots();
   return {.robot_count = robots.size(),
           .has_task = std::ranges::any_of(
               robots,
               [](const RobotService* robot) { return robot->demand.shed_rank == ShedRank::kTask; }),
           .has_running_batch = state_.workers.has_running_batch(),
+          .has_hung_batch = has_hung_batch(now),
           .has_served = state_.counters.chunk_count > 0,
           .is_loaded = state_.workers.count_workers(WorkerState::kStarting) == 0};
 }

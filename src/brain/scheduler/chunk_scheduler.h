@@ -24,8 +24,8 @@ class ChunkScheduler {
   // runs.
   void replace_model(const std::string& version);
   // As CanaryMonitor::take_fault, and also for a hang.
-  std::string take_model_fault(BrainTime now);
-  [[nodiscard]] ModelUsage get_model_usage() const;
+  std::optional<ModelFault> take_model_fault(BrainTime now);
+  [[nodiscard]] ModelUsage get_model_usage(BrainTime now) const;
   [[nodiscard]] const CanaryMonitor& get_canary() const { return state_.canary; }
   // The whole process was stopped for `duration`.
   void exclude_pause(Duration duration);
@@ -49,6 +49,8 @@ class ChunkScheduler {
   [[nodiscard]] const Admission& get_admission() const { return state_.admission; }
 
  private:
+  [[nodiscard]] bool has_hung_batch(BrainTime now) const;
+
   void update_plan(BrainTime now);
 
   SchedulerState state_;

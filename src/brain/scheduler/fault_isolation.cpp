@@ -31,13 +31,19 @@ const InputRecord& FaultIsolation::get_record(RobotKey robot_key) const {
 
 void FaultIsolation::adopt_state(BrainTime now, const RequestContext& request_context,
                                  const proto::ChunkRequest& request, bool is_new_lease) {
+  // The robot has passed its trial on the old version.
+  if (is_new_lease && request.trial_count() == 0 && excuses_trial(request_context)) {
+    records_.erase(request_context.robot_key);
+  }
   // Later requests repeat this brain's own state, unless it has restarted and then received a
   // delayed request first.
   if (const IsolationState carried = IsolationState::decode_bits(request.trial_count());
       records_.contains(request_context.robot_key)
           ? is_new_lease
           : carried.quarantine_duration > 0s || (is_new_lease && carried.trial_count > 0)) {
-    records_[request_context.robot_key].adopt_quarantine(now, carried, request_context.task_hash);
+    InputRecord& record = records_[request_context.robot_key];
+    record.adopt_quarantine(now, carried, request_context.task_hash);
+    record.has_failed_proven_model = carried.is_proven_model;
   }
   if (const InputRecord& known = get_record(request_context.robot_key);
       request_context.task_hash != 0 &&
@@ -81,9 +87,18 @@ IsolationState FaultIsolation::get_state(BrainTime now, RobotKey robot_key) cons
   return record.state != InputState::kQuarantined
              ? IsolationState{.trial_count = record.trial_count,
                               .process_token =
-                                  record.state == InputState::kSuspected ? record.process_token : 0}
+                                  record.state == InputState::kSuspected ? record.process_token : 0,
+                              .is_proven_model = record.trial_count > 0 &&
+                                                 (!is_excusing_ || record.has_failed_proven_model)}
              : IsolationState{record.trial_count, quarantine.task_hash != 0,
                               std::max(quarantine.end_time, now) - now, quarantine.duration};
+}
+
+bool FaultIsolation::is_input_at_fault(const RequestContext& request) const {
+  const InputRecord& record = get_record(request.robot_key);
+  return record.state == InputState::kQuarantined ||
+         record.quarantine.sequence >= request.sequence ||
+         (record.state != InputState::kTrusted && record.has_failed_proven_model);
 }
 
 bool FaultIsolation::is_suspect(const RequestContext& request_context) const {
@@ -122,6 +137,7 @@ void FaultIsolation::handle_finished_batch(BrainTime now, const FinishedBatch& b
       InputRecord& record = entry->second;
       stall_rate_ += record.overrun_count > 0 ? kStallRateWeight : 0;
       record.record_success(now, request, batch.is_trial());
+      record.has_failed_proven_model &= record.state != InputState::kTrusted;
       // The quarantine of a first slow trial starts no backoff.
       if (record.state != InputState::kQuarantined &&
           record.quarantine.duration < 2 * get_period()) {
@@ -136,7 +152,8 @@ void FaultIsolation::handle_failed_input(BrainTime now, const FinishedBatch& bat
   InputRecord& record = records_[request.robot_key];
   const bool is_trial = batch.is_trial() && record.state != InputState::kTrusted;
   const bool is_excused =
-      is_excusing_ || calibration_failure_time_ > batch.start_time ||
+      (is_excusing_ && !is_input_at_fault(request)) ||
+      calibration_failure_time_ > batch.start_time ||
       (batch.verdict == BatchVerdict::kInterrupted &&
        (record.record_interruption(request) <= kMaxInterruptionCount || !is_trial));
   record.record_failure(now, request, /*is_blamed=*/!is_excused);
@@ -169,7 +186,8 @@ void FaultIsolation::handle_slow_input(BrainTime now, const FinishedBatch& batch
     if (!batch.is_trial()) {
       record.end_trial();
     }
-  } else if (batch.kind == BatchKind::kTimedTrial && !is_excusing_) {
+  } else if (batch.kind == BatchKind::kTimedTrial &&
+             (!is_excusing_ || is_input_at_fault(request))) {
     // Two consecutive stalls also fail a timed trial, so the first quarantine lasts one period.
     start_quarantine(now, request, record.quarantine.duration == 0s ? 0ns : batch.duration,
                      "the policy took " + std::to_string(batch.duration / 1ms) +

@@ -26,7 +26,8 @@ class FaultIsolation {
       : environment_(environment),
         process_number_(static_cast<std::uint32_t>(random_value % 255) + 1) {}
   void update_config(const ControlConfig& control) { control_ = control; }
-  // While the model itself is on trial, a failure quarantines no robot.
+  // While the model itself is on trial, a failure quarantines only a robot that also fails
+  // another version.
   void set_excusing(bool is_excusing) { is_excusing_ = is_excusing; }
 
   // Call it for each request. Takes over the IsolationState of a previous owner, or of this brain
@@ -52,6 +53,13 @@ class FaultIsolation {
   // The robot has had a quarantine, and no trial has succeeded since.
   [[nodiscard]] bool awaits_clearance(RobotKey robot_key) const {
     return get_record(robot_key).state == InputState::kQuarantined;
+  }
+  // Whether the robot's input has failed a trial, or a model that is not on trial, so that the
+  // failure of `request` says nothing about this brain's model.
+  [[nodiscard]] bool is_input_at_fault(const RequestContext& request) const;
+  // The request needs a trial, and its failure here would prove nothing.
+  [[nodiscard]] bool excuses_trial(const RequestContext& request) const {
+    return is_excusing_ && get_trial_count(request.robot_key) > 0 && !is_input_at_fault(request);
   }
   // The request needs a trial that probably fails: its robot has had a quarantine, or was in a
   // failed batch and sends the kind of input, with a task or without, that has failed the newest

@@ -56,7 +56,8 @@ struct InputRecord {
   // A policy may skip its model for an idle robot, so only a task clears a failure with a task.
   // Unless absent, the newest request that is to be such a trial.
   std::optional<PlanSequence> task_trial_sequence;
-  std::uint32_t process_token = 0;  // As in IsolationState, for kSuspected.
+  std::uint32_t process_token = 0;       // As in IsolationState, for kSuspected.
+  bool has_failed_proven_model = false;  // As IsolationState::is_proven_model, on arrival.
   std::optional<Blame> blame;
   Quarantine quarantine;
 

@@ -29,6 +29,11 @@ void ReplySender::update_config(const ClusterConfig& config) {
 }
 
 bool ReplySender::refuse_if_quarantined(BrainTime now, const RequestContext& request_context) {
+  // A canary leaves its robots' trials to the old version.
+  if (state_.isolation.excuses_trial(request_context)) {
+    send_go_local(now, request_context, proto::GoLocal::REASON_DRAINING);
+    return true;
+  }
   std::optional<FaultIsolation::Refusal> refusal =
       state_.isolation.find_refusal(now, request_context);
   if (const WorkerBatch* trial = state_.find_timed_trial(request_context.robot_key);
@@ -81,6 +86,7 @@ void ReplySender::reply_to_probe(BrainTime now, BrainTime arrival_time, const En
   reply.set_is_stalled(!is_quarantined && state_.workers.is_stalled());
   reply.set_has_capacity(probe.has_owner_load() && reply.can_serve() && !reply.is_stalled() &&
                          !is_quarantined && state_.admission.reserve_capacity(now, robot.service));
+  reply.set_model_version_hash(reply.has_capacity() ? state_.timings.get_model_version_hash() : 0);
   reply.set_planned_hold_time_ms(
       static_cast<std::uint32_t>(state_.planner.get_planned_hold_time(robot.service) / 1ms));
   confirm_picture(state_.robots, &robot, reply);

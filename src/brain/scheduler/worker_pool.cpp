@@ -312,6 +312,16 @@ void WorkerPool::exclude_pause(Duration duration) {
   }
 }
 
+std::vector<RequestContext> WorkerPool::list_overdue_requests() const {
+  std::vector<RequestContext> requests;
+  for (const Worker& worker : workers_) {
+    if (worker.batch && worker.batch->is_overdue()) {
+      std::ranges::copy(worker.batch->request_contexts, std::back_inserter(requests));
+    }
+  }
+  return requests;
+}
+
 std::size_t WorkerPool::count_usable_workers(BrainTime now) const {
   // No worker is usable if a batch of size 1 exceeds the longest usable batch time.
   if (is_policy_too_slow()) {

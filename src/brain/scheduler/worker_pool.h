@@ -78,6 +78,7 @@ class WorkerPool {
   void set_refresh_count(std::size_t worker_index, std::size_t refresh_count);
   // The newest running batch that holds one of the robot's requests, or nullptr.
   [[nodiscard]] const WorkerBatch* find_batch(RobotKey robot_key) const;
+  [[nodiscard]] std::vector<RequestContext> list_overdue_requests() const;
   // A robot has one computation at a time. A request supersedes one for another scene, or an
   // overdue one if the next request would be too late. It then runs as a trial, which nothing
   // supersedes, so that one robot's inputs occupy at most two workers.

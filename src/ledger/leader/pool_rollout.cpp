@@ -63,6 +63,7 @@ std::optional<proto::Rollout> PoolRollout::update_plan(BrainTime now, const prot
       listed_robots_.insert(RobotId{robot.robot_id()});
     }
   }
+  const std::size_t suspicion_count = collect_suspicions(now, brains, control.horizon);
   switches_.update_orders(now, rollout_, brains, count_stage_brains(brains.size()), control);
   choose_canaries(brains, control);
   const auto old_count = count_serving_brains(brains, rollout_.old_version());
@@ -83,8 +84,45 @@ std::optional<proto::Rollout> PoolRollout::update_plan(BrainTime now, const prot
     next.set_stop_reason(fmt::format("version {} {}", rollout_.new_version(), reason));
     return next;
   }
+  // One robot's input reaches one canary, because its standby has the old version.
+  if (suspicion_count > 1) {
+    next.set_stop_reason(suspicion_);
+    next.set_aborts_attempts(true);
+    return next;
+  }
+  if (suspicion_count > 0) {
+    stage_start_time_.reset();
+    set_wait(Status::WAIT_BRAINS, fmt::format("version {} to run the same inputs: {}",
+                                              rollout_.old_version(), suspicion_));
+    return std::nullopt;
+  }
   next.set_stage_index(rollout_.stage_index() + 1);
   return check_stage(now, model, brains) ? std::optional(next) : std::nullopt;
+}
+
+std::size_t PoolRollout::collect_suspicions(BrainTime now, const std::vector<RolloutBrain>& brains,
+                                            Duration horizon) {
+  std::size_t count = 0;
+  const std::string previous_suspicion = std::exchange(suspicion_, {});
+  for (const RolloutBrain& brain : brains) {
+    if (const proto::ModelReport& report = brain.report.model();
+        !report.suspicion().empty() && is_same_rollout(report.rollout(), rollout_)) {
+      suspicion_ = report.suspicion();
+      listed_robots_.clear();
+      ++count;
+    }
+  }
+  if (suspicion_ != previous_suspicion) {
+    service_start_time_ = count > 0 ? now + horizon : BrainTime::max();
+    served_robots_.clear();
+  }
+  return count;
+}
+
+void PoolRollout::record_service(BrainTime now, RobotId robot_id, const std::string& version) {
+  if (now >= service_start_time_ && version == rollout_.old_version()) {
+    served_robots_.insert(robot_id);
+  }
 }
 
 void PoolRollout::set_wait(Status::Wait wait, std::string description) {
@@ -103,7 +141,7 @@ std::uint64_t PoolRollout::hash_robot(RobotId robot_id) const {
 }
 
 double PoolRollout::get_stage_fraction() const {
-  if (!is_rollout_running(rollout_)) {
+  if (!is_rollout_running(rollout_) || !suspicion_.empty()) {
     return is_rollout_complete(rollout_) ? 1 : 0;
   }
   return rollout_.stages(static_cast<int>(rollout_.stage_index())).percent() / 100.0;
@@ -269,7 +307,7 @@ bool PoolRollout::check_stage(BrainTime now, const proto::PoolModel& model,
   return false;
 }
 
-void PoolRollout::fill_directive(const proto::Rollout& rollout, BrainId brain_id,
+void PoolRollout::fill_directive(const proto::Rollout& rollout, const proto::LoadReport& report,
                                  proto::ModelDirective& directive) const {
   *directive.mutable_rollout() = rollout;
   directive.set_is_waiting(!is_planned(rollout) ||
@@ -277,7 +315,12 @@ void PoolRollout::fill_directive(const proto::Rollout& rollout, BrainId brain_id
   // A new leader assumes so, because no robot may be blamed for a canary's failure.
   directive.set_is_canary(is_canary_ || !is_same_rollout(rollout, rollout_));
   if (is_planned(rollout)) {
-    directive.set_target_version(switches_.get_target_version(brain_id));
+    directive.set_target_version(switches_.get_target_version(BrainId{report.brain_id()}));
+  }
+  for (const proto::Rollout::Robot& robot : report.model().suspects()) {
+    if (robot.site_id() == site_id_.value && served_robots_.contains(RobotId{robot.robot_id()})) {
+      directive.add_served_suspect_ids(robot.robot_id());
+    }
   }
 }
 

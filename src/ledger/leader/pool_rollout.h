@@ -18,6 +18,8 @@ class PoolRollout {
 
   // For each boot and sync.
   void record_robot(BrainTime now, RobotId robot_id) { sync_times_[robot_id] = now; }
+  // For each sync of a robot that runs the chunks of an owner with `version`.
+  void record_service(BrainTime now, RobotId robot_id, const std::string& version);
   // Call it a few times a second. Returns the rollout to commit, if that should change.
   std::optional<proto::Rollout> update_plan(BrainTime now, const proto::PoolModel& model,
                                             const std::vector<RolloutBrain>& brains,
@@ -25,17 +27,24 @@ class PoolRollout {
 
   // Empty until the plan knows the robots.
   [[nodiscard]] std::string get_robot_version(RobotId robot_id) const;
+  // A version on trial is a failure domain, so no standby should have it. Empty for the owner's.
+  [[nodiscard]] std::string get_standby_version() const {
+    return is_canary_ ? rollout_.old_version() : "";
+  }
   // Whether a robot should leave `version` even during an attempt.
   [[nodiscard]] bool is_aborted(const std::string& version) const {
     return rollout_.aborts_attempts() && version == rollout_.new_version();
   }
   // `rollout` is the committed one, which the plan can lag behind.
-  void fill_directive(const proto::Rollout& rollout, BrainId brain_id,
+  void fill_directive(const proto::Rollout& rollout, const proto::LoadReport& report,
                       proto::ModelDirective& directive) const;
   void describe_progress(const proto::Rollout& rollout, proto::ModelStatus& status) const;
 
  private:
   void set_wait(proto::ModelStatus::Wait wait, std::string description);
+  // Returns the number of brains that suspect the new version.
+  std::size_t collect_suspicions(BrainTime now, const std::vector<RolloutBrain>& brains,
+                                 Duration horizon);
   [[nodiscard]] std::uint64_t hash_robot(RobotId robot_id) const;
   [[nodiscard]] bool is_planned(const proto::Rollout& rollout) const;
   // The fraction of the robots that should have the new version now.
@@ -56,6 +65,10 @@ class PoolRollout {
   std::set<RobotId> listed_robots_;  // The rollout's that are online at this site.
   // Robots whose hash is at most this one are canaries, as are the listed ones.
   std::optional<std::uint64_t> max_canary_hash_;
+  std::string suspicion_;  // As in ModelReport, of any brain. It suspends the rollout.
+  // By then, the suspects' chunks from before the suspicion have expired.
+  BrainTime service_start_time_ = BrainTime::max();
+  std::set<RobotId> served_robots_;  // By the old version, since then.
   bool has_new_brain_ = false;
   bool has_old_brain_ = false;
   bool is_canary_ = false;                     // As in ModelDirective.

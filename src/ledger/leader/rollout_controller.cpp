@@ -89,7 +89,7 @@ std::vector<RolloutBrain> RolloutController::list_brains(BrainTime now,
     if (!load.is_lost && load.report.pool() == pool) {
       const BrainConfig& brain = *context_.placement.find_brain(BrainId{load.report.brain_id()});
       brains.push_back({brain.id, brain.zone, site != nullptr && brain.zone == site->home_zone,
-                        brain.rack, std::move(load.report)});
+                        brain.rack, std::move(load.report), load.has_path_fault});
     }
   }
   return brains;
@@ -126,8 +126,7 @@ void RolloutController::exchange_rollout(BrainTime now, const proto::LoadReport&
       commit_rollout(name, *next, pool->is_committing);
     }
   }
-  pool->rollout.fill_directive(get_model(name).rollout(), BrainId{report.brain_id()},
-                               *reply.mutable_model());
+  pool->rollout.fill_directive(get_model(name).rollout(), report, *reply.mutable_model());
 }
 
 void RolloutController::set_version_goal(BrainTime now, RobotId robot_id, const std::string& name,
@@ -143,7 +142,17 @@ void RolloutController::set_version_goal(BrainTime now, RobotId robot_id, const 
         task->model_versions().empty() ? "" : *task->model_versions().rbegin();
     goal = pool != nullptr && pool->rollout.is_aborted(version) ? goal : VersionGoal{version};
   }
+  goal.standby_version = pool != nullptr ? pool->rollout.get_standby_version() : "";
   context_.placement.set_version_goal(robot_id, std::move(goal));
+}
+
+void RolloutController::record_service(BrainTime now, RobotId robot_id) {
+  if (Pool* pool = find_active_pool(now, context_.state.get_robots().get_robot(robot_id).pool())) {
+    if (const BrainView* owner = context_.placement.find_owner(now, robot_id);
+        owner != nullptr && owner->report && owner->report->model().target_version().empty()) {
+      pool->rollout.record_service(now, robot_id, owner->report->model_version());
+    }
+  }
 }
 
 bool RolloutController::delays_claim(BrainTime now, RobotId robot_id, bool is_moving) {
@@ -153,9 +162,12 @@ bool RolloutController::delays_claim(BrainTime now, RobotId robot_id, bool is_mo
   }
   const BrainView* owner = context_.placement.find_owner(now, robot_id);
   const std::string version = pool->rollout.get_robot_version(robot_id);
-  if (owner == nullptr || !owner->report || version.empty() ||
-      (owner->report->model_version() == version &&
-       owner->report->model().target_version().empty())) {
+  const bool has_report = owner != nullptr && owner->report && !PoolView::is_lost(now, *owner);
+  // That brain drains once its attempts have ended, and would then interrupt a new one.
+  if (has_report && !owner->report->model().target_version().empty()) {
+    return true;
+  }
+  if (!has_report || version.empty() || owner->report->model_version() == version) {
     claim_delay_times_.erase(robot_id);
     return false;
   }

@@ -20,6 +20,8 @@ class RolloutController {
   // robot still works on, or nullptr.
   void set_version_goal(BrainTime now, RobotId robot_id, const std::string& pool,
                         const proto::Task* task);
+  // For each sync of a robot that runs its owner's chunks.
+  void record_service(BrainTime now, RobotId robot_id);
   // For an idle robot: whether its next attempt should wait for its move to another version.
   bool delays_claim(BrainTime now, RobotId robot_id, bool is_moving);
   // Sets operation.model_version if the robot claims a task, or if its attempt has a new version.

@@ -76,7 +76,7 @@ class SwitchBudget {
 
  private:
   static bool is_available(const RolloutBrain& brain) {
-    return brain.report.can_serve() && !brain.is_changing();
+    return brain.report.can_serve() && !brain.is_changing() && !brain.has_path_fault;
   }
 
   double max_load_;

@@ -16,6 +16,7 @@ struct RolloutBrain {
   bool is_home = false;
   std::uint32_t rack = 0;
   proto::LoadReport report;
+  bool has_path_fault = false;  // As in BrainLoad.
 
   [[nodiscard]] bool is_changing() const { return !report.model().target_version().empty(); }
   [[nodiscard]] bool serves_version(const std::string& version) const {

@@ -134,7 +134,7 @@ proto::CapacitySample TimingMonitor::sample_capacity(BrainTime now) {
   CapacitySum total;
   std::map<std::string, CapacitySum> pools;
   brain_kinds_.clear();
-  for (const auto& [report, is_lost] : context_.placement.get_brain_loads(now)) {
+  for (const auto& [report, is_lost, has_path_fault] : context_.placement.get_brain_loads(now)) {
     const BrainId brain_id{report.brain_id()};
     brain_kinds_[brain_id] = {context_.placement.find_brain(brain_id)->zone, report.pool(),
                               report.model_version()};

@@ -14,7 +14,10 @@ inline std::vector<BrainLoad> list_brain_loads(BrainTime now, const PoolView& po
       continue;
     }
     if (brain.report && brain.is_allowed()) {
-      loads.push_back({*brain.report, PoolView::is_lost(now, brain)});
+      const BrainTime fault_end_time =
+          std::max(brain.suspect_until, pool.get_zones()[brain.zone_index].path_failure_end_time);
+      loads.push_back(
+          {*brain.report, PoolView::is_lost(now, brain), !brain.is_home() && now < fault_end_time});
     } else if (brain.weight > 0 && PoolView::is_lost(now, brain)) {
       loads.push_back({.is_lost = true});
       loads.back().report.set_brain_id(brain.id.value);

@@ -45,12 +45,28 @@ class JointCompatibility {
              brain.report->model().target_version().empty()));
   }
 
+  // The same for the choice of a standby. All robots of another zone can fail over at once, and
+  // then need every brain at home, so only a canary's standby has a version there.
+  [[nodiscard]] JointCompatibility get_standby_preference(const BrainView& owner) const {
+    JointCompatibility preference = *this;
+    if (!standby_version.empty()) {
+      preference.model_version = standby_version;
+    }
+    const bool is_canary = !standby_version.empty() && owner.report &&
+                           owner.report->model_version() != standby_version;
+    if (!owner.is_home() && !is_canary) {
+      preference.model_version.clear();
+    }
+    return preference;
+  }
+
   void forget_fingerprints() {
     matching_fingerprint_ = 0;
     refused_fingerprints_.clear();
   }
 
-  std::string model_version;  // Empty for any.
+  std::string model_version;    // Empty for any.
+  std::string standby_version;  // Empty for the same.
 
  private:
   std::uint64_t matching_fingerprint_ = 0;  // 0 if unknown.

@@ -10,6 +10,7 @@
 #include "ledger/placement/robot_record.h"
 #include "ledger/placement/scaling_advisor.h"
 #include "ledger/placement/site_subset.h"
+#include "ledger/placement/version_balancer.h"
 #include "ledger/placement/zone_balancer.h"
 #include "support/common/random.h"
 
@@ -66,6 +67,7 @@ class Placement::Implementation {
   void set_version_goal(RobotId robot_id, VersionGoal goal) {
     RobotRecord& robot = robots_[robot_id];
     robot.joints.model_version = std::move(goal.version);
+    robot.joints.standby_version = std::move(goal.standby_version);
     robot.allows_version_move = goal.allows_move;
   }
 
@@ -316,7 +318,8 @@ class Placement::Implementation {
     }
     const BrainView& sample = pool_.get_brains()[subset[random_.draw_index(subset.size())]];
     return PoolView::get_health(now, sample) == BrainHealth::kHealthy &&
-           robot.joints.is_preferred(sample) &&
+           robot.joints.get_standby_preference(pool_.get_brain(now, *robot.brains.owner))
+               .is_preferred(sample) &&
            rank_standby(pool_.get_brain(now, *robot.brains.owner), sample) < rank;
   }
 
@@ -339,7 +342,8 @@ class Placement::Implementation {
                         (fraction + 2 * owner_failover_count) * brain.load_per_robot);
     };
     const std::optional<std::size_t> index =
-        choose_brain(now, joints, {owner_id, excluded}, compute_score, !owner.is_home());
+        choose_brain(now, joints.get_standby_preference(owner), {owner_id, excluded}, compute_score,
+                     !owner.is_home());
     return index ? std::optional(pool_.get_brains()[*index].id) : std::nullopt;
   }
 
@@ -371,30 +375,26 @@ class Placement::Implementation {
                : plan_return(now, robot_id, /*leaves_zone=*/false);
   }
 
-  // Gives the robot a standby with its model version, and then moves it there unless its owner has
-  // that version. Returns std::nullopt if there is nothing to do.
+  // Gives the robot an owner, and then a standby, with the model version that each should have.
+  // Returns std::nullopt if there is nothing to do.
   std::optional<PlacementDecision> plan_version_change(BrainTime now, RobotId robot_id) {
     const RobotRecord& robot = robots_[robot_id];
-    const BrainId owner_id = *robot.brains.owner;
-    const auto is_suitable = [&](BrainId id) {
-      const BrainView& brain = pool_.get_brain(now, id);
-      return robot.joints.is_preferred(brain) &&
-             PoolView::get_health(now, brain) == BrainHealth::kHealthy;
-    };
-    std::optional<BrainId> standby = robot.brains.standby;
-    if (!robot.joints.is_preferred(pool_.get_brain(now, *standby))) {
-      standby = choose_standby(now, robot.joints, owner_id, standby, {});
+    const BrainView& owner = pool_.get_brain(now, *robot.brains.owner);
+    if (robot.allows_version_move && !robot.joints.is_preferred(owner)) {
+      if (const auto* target = versions_.draw_target(now, pool_, robot.joints, owner, random_)) {
+        return advise_move(now, robot_id, target);
+      }
     }
-    if (!standby || !is_suitable(*standby)) {
+    const JointCompatibility preference = robot.joints.get_standby_preference(owner);
+    if (preference.is_preferred(pool_.get_brain(now, *robot.brains.standby))) {
       return std::nullopt;
     }
-    if (robot.allows_version_move && !robot.joints.is_preferred(pool_.get_brain(now, owner_id))) {
-      return advise_move(now, robot_id, &pool_.get_brain(now, *standby));
-    }
-    if (standby == robot.brains.standby) {
+    const auto standby = choose_standby(now, robot.joints, owner.id, robot.brains.standby, {});
+    if (!standby || !preference.is_preferred(pool_.get_brain(now, *standby)) ||
+        PoolView::get_health(now, pool_.get_brain(now, *standby)) != BrainHealth::kHealthy) {
       return std::nullopt;
     }
-    set_robot_brains(now, robot_id, {owner_id, standby});
+    set_robot_brains(now, robot_id, {owner.id, standby});
     return PlacementDecision{.new_standby = standby};
   }
 
@@ -403,7 +403,7 @@ class Placement::Implementation {
     const RobotRecord& robot = robots_[robot_id];
     const BrainView& standby = pool_.get_brain(now, *robot.brains.standby);
     if (PoolView::get_health(now, standby) != BrainHealth::kHealthy ||
-        !robot.joints.is_preferred(standby) ||
+        !(leaves_zone || robot.joints.is_preferred(standby)) ||
         !can_return_home(pool_, pool_.get_brain(now, *robot.brains.owner), leaves_zone)) {
       return {};
     }
@@ -427,6 +427,7 @@ class Placement::Implementation {
   Random random_;
   PoolView pool_;
   ScalingAdvisor advisor_;
+  VersionBalancer versions_;
   std::unordered_map<RobotId, RobotRecord> robots_;
   int expected_robot_count_ = 0;
   int placed_robot_count_ = 0;

@@ -48,11 +48,13 @@ struct PlacementDecision {
 struct VersionGoal {
   std::string version;       // Empty for any.
   bool allows_move = false;  // Otherwise it keeps a working owner, whatever that one's version is.
+  std::string standby_version{};  // Empty for the same.
 };
 
 struct BrainLoad {
   proto::LoadReport report;
   bool is_lost = false;
+  bool has_path_fault = false;  // It is in another zone, and robots have just failed to use it.
 };
 
 // Chooses brains for one site's robots. It holds only the soft state of one leadership term.

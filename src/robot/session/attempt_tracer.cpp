@@ -77,6 +77,14 @@ void AttemptTracer::record_source(BrainId brain_id, const std::string& model_ver
   }
 }
 
+bool AttemptTracer::would_change_version(std::uint32_t model_version_hash) const {
+  if (model_version_hash == 0 || !report_ || !first_sequence_) {
+    return false;
+  }
+  const auto& versions = report_->trace().model_versions();
+  return versions.empty() || hash_model_version(*versions.rbegin()) != model_version_hash;
+}
+
 void AttemptTracer::record_outputs(const proto::Chunk& chunk) {
   for (const proto::OutputSeries& output : chunk.outputs()) {
     requests_help_ |= output.name() == kHelpOutputName &&

@@ -18,6 +18,8 @@ class AttemptTracer {
   void record_request(PlanSequence sequence, const MotionSnapshot& snapshot);
   // Of an accepted chunk. `model_version` is empty if it is unknown.
   void record_source(BrainId brain_id, const std::string& model_version);
+  // Whether the open attempt has run a chunk of another model version, or still awaits its first.
+  [[nodiscard]] bool would_change_version(std::uint32_t model_version_hash) const;
   // Returns the samples of the open attempt if it covers the request, and otherwise nullptr.
   TimingSamples* find_samples(PlanSequence sequence) {
     return first_sequence_ && sequence >= *first_sequence_ ? &samples_ : nullptr;

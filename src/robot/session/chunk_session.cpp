@@ -387,6 +387,11 @@ void ChunkSession::handle_probe_reply(RobotTime now, proto::ProbeReply message) 
   if (is_outdated || timing_.is_stall_critical(now, message)) {
     message.set_can_serve(false);
   }
+  // An attempt keeps its model version, unless that would stop the arm.
+  if (now < publisher_.get_coverage_end() && !refusal_.is_refused() &&
+      context_.timings.get_tracer().would_change_version(message.model_version_hash())) {
+    message.set_has_capacity(false);
+  }
   message.set_has_capacity(deliveries_.accepts_standby(
       now, message.has_capacity(), cycle_.get_newest_sequence() > newest_replied_sequence_));
   const bool was_owner_silent = update_detector().is_owner_silent();

@@ -25,6 +25,7 @@ class TimingRecorder {
   void fill_sync_request(RobotTime now, proto::SyncRequest& request);
   // Call it after the journal has had the reply.
   void handle_sync_reply(const proto::SyncReply& reply) { tracer_.handle_sync_reply(reply); }
+  [[nodiscard]] const AttemptTracer& get_tracer() const { return tracer_; }
 
  private:
   static constexpr Duration kRecentInterval = 5s;

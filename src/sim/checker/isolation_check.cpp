@@ -41,27 +41,6 @@ IntervalSet list_disturbed_times(const RobotHistory& robot, const AppliedFault& 
   return times;
 }
 
-// Whether the rollout is of the context's pool, and can be under way at a site during `interval`.
-bool can_have_canary(const RunContext& context, std::uint32_t index, const Interval& interval) {
-  const RolloutSettings& rollout = context.scenario->rollouts[index];
-  if (rollout.pool != context.pool || interval.end < context.measured.start + rollout.time) {
-    return false;
-  }
-  // A site's events are in time order. An operator's rollback resumes a complete rollout.
-  std::vector<bool> has_ended(context.scenario->sites.size());
-  for (const RolloutEvent& event : context.rollouts) {
-    if (event.rollout != index || event.site >= has_ended.size()) {
-      continue;
-    }
-    if (event.state != "complete" && event.state != "rolled_back") {
-      has_ended[event.site] = false;
-    } else if (event.time <= interval.start) {
-      has_ended[event.site] = true;
-    }
-  }
-  return std::ranges::count(has_ended, false) > 0;
-}
-
 // The batches that the robot's input may fail within `interval`, which starts at the first of them,
 // if each costs a worker at least `cost`.
 std::ptrdiff_t get_max_failure_count(const RobotHistory& robot, const Fault& fault,
@@ -69,10 +48,6 @@ std::ptrdiff_t get_max_failure_count(const RobotHistory& robot, const Fault& fau
   // After a first slow trial, the quarantine lasts only one period.
   std::ptrdiff_t count = kDetectionFailureCount + (fault.effect == InputEffect::kSlow ? 1 : 0) +
                          (has_brain_fault(robot.context, interval) ? 1 : 0);
-  // An owner and a standby that are canaries blame their model version.
-  for (std::uint32_t index = 0; index < robot.context.scenario->rollouts.size(); ++index) {
-    count += can_have_canary(robot.context, index, interval) ? kDetectionFailureCount : 0;
-  }
   // The first quarantine ends when the robot has lost its task.
   const auto ends_in_interval = [&](const ActivePeriod& period) {
     return period.interval.end > interval.start &&

@@ -1,8 +1,28 @@
 #include "sim/fuzz/rollout_stage.h"
 
 #include "sim/scenario/scenario_pools.h"
+#include "sim/world/fault_plan.h"
 
 namespace fleetbrain::sim {
+namespace {
+
+// The first brain serves the new version about 5 s after the start.
+void draw_canary_input(ScenarioDraft& draft, Duration start_time) {
+  using enum InputEffect;
+  Scenario& scenario = draft.get_scenario();
+  scenario.faults.push_back({.at = start_time + draft.draw_milliseconds(5000, 10'000),
+                             .kind = FaultKind::kBadInput,
+                             .site = draft.draw_integer(0, scenario.sites.size() - 1),
+                             .count = 1,
+                             .duration = draft.draw_milliseconds(1, 8000),
+                             .effect = draft.draw_choice({kRaise, kSlow, kCrash, kHang}),
+                             .wifi = scenario.wifi});
+  if (scenario.faults.back().at >= scenario.duration || !plan_fault_robots(scenario)) {
+    scenario.faults.pop_back();
+  }
+}
+
+}  // namespace
 
 void draw_rollouts(ScenarioDraft& draft) {
   Scenario& scenario = draft.get_scenario();
@@ -26,6 +46,11 @@ void draw_rollouts(ScenarioDraft& draft) {
     if (draft.draw_bernoulli(0.4)) {
       rollout.rollback_time = time + draft.draw_integer(0, duration_ms / 2) * 1ms;
     }
+  }
+  if (RolloutSettings& first = scenario.rollouts.front(); draft.draw_bernoulli(0.3)) {
+    scenario.duration += 10s;
+    first.stage_duration = 8s;
+    draw_canary_input(draft, first.time);
   }
 }
 

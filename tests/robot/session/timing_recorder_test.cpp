@@ -107,6 +107,25 @@ TEST_F(TimingRecorderTest, FailoverShowsBothOwnersAndVersions) {
   EXPECT_GE(trace.timings().max_missed_chunk_count(), 1);
 }
 
+TEST_F(TimingRecorderTest, OptionalMoveToAnotherVersionWaitsForTheEndOfTheAttempt) {
+  start_task("task");
+  cluster.run_for(500ms);
+  cluster.brains[0].schedule.set_handover(proto::RequestSchedule::HANDOVER_IF_CAPACITY);
+  cluster.run_for(2s);
+  EXPECT_THAT(finish_task().model_versions(), ElementsAre("v0"));
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.get_status().owner_id, BrainId{1});
+}
+
+TEST_F(TimingRecorderTest, OptionalMoveWaitsForTheFirstChunkOfAnAttempt) {
+  cluster.modify_sync_reply = [](const auto&, proto::SyncReply& reply) {
+    reply.set_move_to_standby(reply.has_assignment());
+  };
+  start_task("task");
+  cluster.run_for(2s);
+  EXPECT_THAT(finish_task().model_versions(), ElementsAre("v0"));
+}
+
 TEST_F(TimingRecorderTest, TraceOfAWithdrawnAttemptIsRepeatedUntilAReply) {
   start_task("task");
   cluster.run_for(500ms);

@@ -69,6 +69,8 @@ def test_crashing_canary_is_rolled_back_and_quarantines_no_robot(cluster: LocalC
     labels = 'site="north",pool="default",version='
     assert f'fleetbrain_site_rollout_stopped{{{labels}"crashing",rollout="1"}} 1' in metrics
     assert f'fleetbrain_site_version_brains{{{labels}"v1"}} 3' in metrics
+    assert 'fleetbrain_site_pool_queued_tasks{site="north",pool="default"} 0' in metrics
+    assert re.search(r"default +v1 ", cluster.run_command("brain", "list").stdout)
 
 
 def test_python_client_runs_a_rollout(cluster: LocalCluster) -> None:
