@@ -236,16 +236,16 @@ groups:
       # A rollout stays stopped, so this fires for its first hour.
       - alert: FleetbrainRolloutStopped
         expr: >-
-          max by (pool, version, rollout) (fleetbrain_site_rollout_stopped) == 1
-          unless max by (pool, version, rollout)
+          max by (pool, model_version, rollout) (fleetbrain_site_rollout_stopped) == 1
+          unless max by (pool, model_version, rollout)
           (max_over_time(fleetbrain_site_rollout_stopped[1d] offset 1h)) == 1
         labels: {severity: warning}
         annotations:
-          summary: "Pool {{ $labels.pool }} has stopped its rollout of version {{ $labels.version }}."
+          summary: "Pool {{ $labels.pool }} has stopped its rollout of {{ $labels.model_version }}."
           runbook: runbook.md#fleetbrainrolloutstopped
 
       - alert: FleetbrainRolloutBlocked
-        expr: max by (pool, version) (fleetbrain_site_rollout_blocked) == 1
+        expr: max by (pool, model_version) (fleetbrain_site_rollout_blocked) == 1
         for: 10m
         labels: {severity: warning}
         annotations:

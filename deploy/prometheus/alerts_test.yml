@@ -168,9 +168,9 @@ tests:
   # Version v2 is stopped, and a brain cannot return from it for a while.
   - interval: 1m
     input_series:
-      - series: 'fleetbrain_site_rollout_stopped{site="north",pool="default",version="v2",rollout="1"}'
+      - series: 'fleetbrain_site_rollout_stopped{site="north",pool="default",model_version="v2",rollout="1"}'
         values: 0x4 1x90
-      - series: 'fleetbrain_site_rollout_blocked{site="north",pool="default",version="v2",rollout="1"}'
+      - series: 'fleetbrain_site_rollout_blocked{site="north",pool="default",model_version="v2",rollout="1"}'
         values: 0x4 1x20 0x70
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})

@@ -11,9 +11,9 @@ namespace {
 void add_pool_metrics(const proto::PoolStatus& pool, Labels labels, MetricList& list) {
   list.add_metric("fleetbrain_site_pool_queued_tasks", "Queued tasks with the pool's label.",
                   pool.queued_task_count(), labels);
-  labels.emplace_back("mode", "");
+  labels.push_back({"mode"});
   for (int mode = 0; mode < std::ssize(kRobotModeNames); ++mode) {
-    labels.back().second = kRobotModeNames.at(mode);
+    labels.back().value = kRobotModeNames.at(mode);
     list.add_metric("fleetbrain_site_pool_robots", "The pool's robots by mode.",
                     mode < pool.robot_counts_size() ? pool.robot_counts(mode) : 0, labels);
   }
@@ -33,8 +33,14 @@ void add_version_metrics(const proto::VersionStatus& version, const proto::Versi
                   counts.failed_count(), labels);
 }
 
-void add_rollout_metrics(const proto::ModelStatus& status, const Labels& labels, MetricList& list) {
+void add_rollout_metrics(const proto::PoolStatus& pool, const std::string& site_name,
+                         MetricList& list) {
+  const proto::ModelStatus& status = pool.model();
   const proto::Rollout& rollout = status.model().rollout();
+  const Labels labels = {{"site", site_name},
+                         {"pool", format_pool_name(pool.name())},
+                         {"model_version", rollout.new_version()},
+                         {"rollout", std::to_string(rollout.id())}};
   list.add_metric("fleetbrain_site_rollout_running", "1 until the rollout completes or stops.",
                   is_rollout_running(rollout) ? 1 : 0, labels);
   list.add_metric("fleetbrain_site_rollout_stopped", "1 if the rollout has stopped by itself.",
@@ -50,20 +56,14 @@ void add_model_metrics(const proto::SiteStatus& site, const std::string& site_na
                        MetricList& list) {
   for (const proto::PoolStatus& pool : site.pools()) {
     add_pool_metrics(pool, {{"site", site_name}, {"pool", format_pool_name(pool.name())}}, list);
-    const auto make_labels = [&](const std::string& version) {
-      return Labels{
-          {"site", site_name}, {"pool", format_pool_name(pool.name())}, {"version", version}};
-    };
-    const proto::PoolModel& model = pool.model().model();
     for (const proto::VersionStatus& version : pool.model().versions()) {
-      add_version_metrics(version, get_version_counts(model, version.name()),
-                          make_labels(version.name()), list);
+      add_version_metrics(version, get_version_counts(pool.model().model(), version.name()),
+                          {{"site", site_name},
+                           {"pool", format_pool_name(pool.name())},
+                           {"model_version", version.name()}},
+                          list);
     }
-    if (model.rollout().id() != 0) {
-      Labels labels = make_labels(model.rollout().new_version());
-      labels.emplace_back("rollout", std::to_string(model.rollout().id()));
-      add_rollout_metrics(pool.model(), labels, list);
-    }
+    add_rollout_metrics(pool, site_name, list);
   }
 }
 

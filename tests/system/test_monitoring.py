@@ -43,7 +43,8 @@ def test_metrics_need_a_token_and_cover_the_rules(cluster: LocalCluster) -> None
     assert set(re.findall(r"fleetbrain_\w+", RULES_PATH.read_text())) <= names
     labels = set(re.findall(r'(\w+)="', text))
     assert labels == {"site", "state", "mode", "code", "version", "brain", "file", "robot",
-                      "reason", "sdk_version", "zone", "pool", "model_version", "worker", "le"}
+                      "reason", "sdk_version", "zone", "pool", "model_version", "worker", "le",
+                      "rollout"}
 
 
 def test_packets_and_frames_of_another_version_are_counted_and_logged(

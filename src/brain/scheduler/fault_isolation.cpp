@@ -43,7 +43,7 @@ void FaultIsolation::adopt_state(BrainTime now, const RequestContext& request_co
           : carried.quarantine_duration > 0s || (is_new_lease && carried.trial_count > 0)) {
     InputRecord& record = records_[request_context.robot_key];
     record.adopt_quarantine(now, carried, request_context.task_hash);
-    record.has_failed_proven_model = carried.is_proven_model;
+    record.has_failed_proven_model = carried.trial_count > 0 && !carried.is_from_canary;
   }
   if (const InputRecord& known = get_record(request_context.robot_key);
       request_context.task_hash != 0 &&
@@ -88,8 +88,8 @@ IsolationState FaultIsolation::get_state(BrainTime now, RobotKey robot_key) cons
              ? IsolationState{.trial_count = record.trial_count,
                               .process_token =
                                   record.state == InputState::kSuspected ? record.process_token : 0,
-                              .is_proven_model = record.trial_count > 0 &&
-                                                 (!is_excusing_ || record.has_failed_proven_model)}
+                              .is_from_canary = record.trial_count > 0 && is_excusing_ &&
+                                                !record.has_failed_proven_model}
              : IsolationState{record.trial_count, quarantine.task_hash != 0,
                               std::max(quarantine.end_time, now) - now, quarantine.duration};
 }

@@ -57,7 +57,7 @@ struct InputRecord {
   // Unless absent, the newest request that is to be such a trial.
   std::optional<PlanSequence> task_trial_sequence;
   std::uint32_t process_token = 0;       // As in IsolationState, for kSuspected.
-  bool has_failed_proven_model = false;  // As IsolationState::is_proven_model, on arrival.
+  bool has_failed_proven_model = false;  // It arrived with trials that no canary requires.
   std::optional<Blame> blame;
   Quarantine quarantine;
 

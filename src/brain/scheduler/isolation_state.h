@@ -17,7 +17,7 @@ struct IsolationState {
   Duration quarantine_duration{};  // Bits 20-31.
   // Bits 8-19 without a quarantine: names the suspecting process and its lease; 0 for none.
   std::uint32_t process_token = 0;
-  bool is_proven_model = false;  // Bit 7 without a quarantine: no canary has required the trials.
+  bool is_from_canary = false;  // Bit 7 without a quarantine: only a canary requires the trials.
 
   // Rounds each time up, by at most 0.4% and a millisecond.
   [[nodiscard]] std::uint32_t encode_bits() const {
@@ -26,7 +26,7 @@ struct IsolationState {
           std::ceil(kStepsPerDoubling *
                     std::log2(1 + to_milliseconds(std::min(time, kMaxQuarantineDuration)))));
     };
-    return trial_count | (is_task_specific || is_proven_model ? 0x80U : 0U) |
+    return trial_count | (is_task_specific || is_from_canary ? 0x80U : 0U) |
            (quarantine_duration > 0s ? encode_time(remaining_time) : process_token) << 8 |
            encode_time(quarantine_duration) << 20;
   }
@@ -39,7 +39,7 @@ struct IsolationState {
     if (bits >> 20 == 0) {
       return {.trial_count = bits & 0x7f,
               .process_token = bits >> 8,
-              .is_proven_model = (bits & 0x80) != 0};
+              .is_from_canary = (bits & 0x80) != 0};
     }
     return {bits & 0x7f, (bits & 0x80) != 0, decode_time(bits >> 8 & 0xfff),
             decode_time(bits >> 20)};

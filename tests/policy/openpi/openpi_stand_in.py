@@ -1,6 +1,6 @@
 """A server that speaks openpi's protocol, with a model whose behaviour the prompt chooses.
 
-Usage: openpi_stand_in.py [--sessions KIND] [--gain GAIN] [--secrets-directory DIRECTORY] [HOST PORT]
+Usage: openpi_stand_in.py [--sessions KIND] [--gain GAIN] [--secrets-directory PATH] [HOST PORT]
 With a secrets directory it uses TLS, and requires API_KEY as a proxy in front of openpi would.
 Without a port it takes a free loopback port, and writes it as five digits to descriptor 3.
 """

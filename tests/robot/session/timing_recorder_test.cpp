@@ -117,13 +117,14 @@ TEST_F(TimingRecorderTest, OptionalMoveToAnotherVersionWaitsForTheEndOfTheAttemp
   EXPECT_EQ(cluster.get_status().owner_id, BrainId{1});
 }
 
-TEST_F(TimingRecorderTest, OptionalMoveWaitsForTheFirstChunkOfAnAttempt) {
-  cluster.modify_sync_reply = [](const auto&, proto::SyncReply& reply) {
-    reply.set_move_to_standby(reply.has_assignment());
-  };
+// The owner's first chunk can still be on its way, and would run after the move.
+TEST_F(TimingRecorderTest, OptionalMoveWaitsUntilTheAttemptKnowsItsVersion) {
+  cluster.brains[0].modify_reply = nullptr;
   start_task("task");
+  cluster.run_for(500ms);
+  cluster.brains[0].schedule.set_handover(proto::RequestSchedule::HANDOVER_IF_CAPACITY);
   cluster.run_for(2s);
-  EXPECT_THAT(finish_task().model_versions(), ElementsAre("v0"));
+  EXPECT_EQ(cluster.get_status().owner_id, BrainId{0});
 }
 
 TEST_F(TimingRecorderTest, TraceOfAWithdrawnAttemptIsRepeatedUntilAReply) {

@@ -66,7 +66,7 @@ def test_crashing_canary_is_rolled_back_and_quarantines_no_robot(cluster: LocalC
         assert count_brains(cluster) == {"v1": 3}
         assert cluster.run_json_command("robot", "list", "north", "--mode", "quarantined") == []
     metrics = cluster.send_request("GET", "/metrics", brain_id=cluster.find_leader()).text
-    labels = 'site="north",pool="default",version='
+    labels = 'site="north",pool="default",model_version='
     assert f'fleetbrain_site_rollout_stopped{{{labels}"crashing",rollout="1"}} 1' in metrics
     assert f'fleetbrain_site_version_brains{{{labels}"v1"}} 3' in metrics
     assert 'fleetbrain_site_pool_queued_tasks{site="north",pool="default"} 0' in metrics
