@@ -85,3 +85,15 @@ The last two rows are from `--trace` and `benchmarks/peer_traffic.py`. The direc
 | WAN lost to the next owner's first chunk, all arms | 312 | 376 | 479 | 846 |
 
 Up to the 99th percentile, these are about those of `edge_cloud`. The model takes two thirds of a chunk's time.
+
+## 10,000 joins
+
+`benchmarks/join_churn.py`, once, on a host with twice as many runnable threads as cores. Real processes join 40 at a time, and half of them are killed. The leader listed all 40
+after 0.3-0.5 s (median). Each sample was taken 15 s after the last brain had gone.
+
+| Joins | 2,000 | 4,000 | 6,000 | 8,000 | 10,000 |
+|---|---|---|---|---|---|
+| The leader's anonymous memory, KiB | 6,984 | 7,136 | 7,144 | 7,204 | 7,332 |
+
+It had 97-98 descriptors, 310 lines of metrics and no joined brain in its status each time. A run of 200 joins gained 252 KiB in a minute, so this growth
+does not follow the joins; its cause was not traced. Reading the code found one leak that this run cannot show: while a site had a quarantine, its leader kept an entry for each brain that had reported.

@@ -41,7 +41,11 @@ besides (dropped datagrams, stalled arms, both of an arm's brains on one machine
 Three things prevent flapping: the reported value is a peak that halves in 30 s, a brain is sound again only below half of the threshold, and the part that the site
 uses changes only when the other brains' load leaves 0.88-0.96. A pause counts as at most 80 ms, so it takes three long ones to mark a machine.
 
-An arm that returns from another zone still passes through its standby, also if that one stalls, and leaves it within about 2 s.
+The review, on real processes, found that half of the arms kept the stalling brain as their standby. A sound standby now replaces it, unless that shares a failure
+domain with the owner. The gain is within the noise of two seeds: with 2 stalling brains and a WAN outage, 12 and 40 ppm became 8 and 23; with 3 and no outage, 21 and 25 became 26 and 33.
+
+Two costs are accepted. Four pauses of 100 ms in a row move a brain's arms away for about half a minute. And a brain's own thread that is busy for over 20 ms counts as
+stalled, because its arms wait just as long.
 
 ## Leaders
 

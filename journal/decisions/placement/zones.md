@@ -91,6 +91,14 @@ A joined brain reports to six sites, by weighted rendezvous hashing. That bounds
 idle brain, so a brain under half load offers itself to one further site every 500 ms. The offer is a request of its own, because a
 0.4.0 leader would show a brain that reported once as lost.
 
+After an evacuation, directories grew fivefold in `edge_cloud_10x`. The evacuated zone's brains were idle, and offered themselves. The sites were short because of
+the same evacuation, and accepted every offer. Once the zone had recovered, they spread their robots over all those brains. An offer now names its zone, and a site declines it
+while it leaves capacity there unused. With 24 small sites and both evacuations, the mean directory went from 14 to 43 before, and to 15 after. Moving robots
+off such brains after a shortage was therefore not built.
+
+`brain drain` reaches a joined brain through a leader, which checks the token, and sends a command to its peer port. Forwarding the whole HTTP request would have been
+less code, but would send an admin token to a cloud machine. A directive in the reply to a load report would have to survive a change of leader.
+
 The configuration comes from a listed brain's peer port, not from its API: that needs only `cluster.key`, and no token or certificate.
 The tokens come with it, or a revoked token would stay valid on every joined brain.
 

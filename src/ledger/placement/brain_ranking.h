@@ -13,9 +13,11 @@ inline int rank_shared_domains(const BrainView& owner, const BrainView& standby)
   return (owner.is_replica && standby.is_replica ? 2 : 0) + (owner.rack == standby.rack ? 1 : 0);
 }
 
-// A standby at home outlasts the loss of the WAN, and is probed without it.
+// A standby at home outlasts the loss of the WAN, and is probed without it. Among equal failure
+// domains, a sound machine is better.
 inline int rank_standby(const BrainView& owner, const BrainView& standby) {
-  return (standby.is_home() ? 0 : 4) + rank_shared_domains(owner, standby);
+  return (standby.is_home() ? 0 : 8) + 2 * rank_shared_domains(owner, standby) +
+         (standby.is_stalling ? 1 : 0);
 }
 
 // A robot must keep one brain when its home zone is cut off.

@@ -262,16 +262,17 @@ void PoolView::refresh_loads(BrainTime now) {
 void PoolView::rate_stalling_brains(BrainTime now) {
   std::vector<BrainView*> usable_brains;
   for (const std::size_t index : subset_) {
-    BrainView& brain = brains_[index];
-    if (get_health(now, brain) != BrainHealth::kUnusable && !zones_[brain.zone_index].is_lossy) {
-      usable_brains.push_back(&brain);
+    if (get_health(now, brains_[index]) != BrainHealth::kUnusable) {
+      usable_brains.push_back(&brains_[index]);
     }
   }
+  mark_stalling_brains(usable_brains);
+  std::erase_if(usable_brains,
+                [&](const BrainView* brain) { return zones_[brain->zone_index].is_lossy; });
   int placed_count = 0;
   for (const BrainView& brain : brains_) {
     placed_count += brain.placed_count;
   }
-  mark_stalling_brains(usable_brains);
   stalling_usage_ =
       compute_stalling_usage(usable_brains, placed_count * robot_demand_hz_, stalling_usage_);
   for (BrainView* brain : usable_brains) {

@@ -19,6 +19,8 @@ TEST_F(StallRatingTest, RobotsLeaveAStallingBrainAndReturnOnceItIsSound) {
   brains[kStallingId].stall_fraction = 0.03F;
   run_for(6s);
   EXPECT_EQ(count_stalled_robots(), 0);
+  run_for(10s);
+  EXPECT_EQ(std::ranges::count(robots, kStallingId, &RobotBrains::standby), 0);
 
   move_count = 0;
   for (int period = 0; period < 10; ++period) {
