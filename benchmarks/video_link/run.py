@@ -46,7 +46,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--round-trip-ms", type=float, default=20)
     parser.add_argument("--batch-ms", type=float, default=40)
     parser.add_argument("--jpeg-qualities", type=int, nargs="*", default=[50, 75, 90])
-    parser.add_argument("--video-qualities", type=int, nargs="*", default=[40, 60, 80, 93])
+    parser.add_argument("--video-qualities", type=int, nargs="*", default=[40, 60, 80, 85, 93])
     return parser.parse_args()
 
 

@@ -13,7 +13,7 @@ namespace {
 // JPEG and VP9 have the same error if the quantizer is this linear function of the logarithm of
 // libjpeg's quantization scale. See journal/decisions/policy/video_codec.md for both measurements.
 constexpr double kQuantizerSlope = 11.5;
-constexpr double kQuantizerOffset = -17.4;
+constexpr double kQuantizerOffset = -16.4;
 // A frame's size is about inversely proportional to the quantizer's step. It grows with this power
 // when the step falls, because the frame then also codes the error of its reference.
 constexpr double kRefinementExponent = 3;

@@ -3,6 +3,8 @@
 #include <vpx/vp8cx.h>
 #include <vpx/vpx_encoder.h>
 
+#include <limits>
+
 #include "support/common/check.h"
 #include "video/vpx_context.h"
 
@@ -17,8 +19,12 @@ int select_speed(const YuvImage& image, bool is_key_frame) {
   if (is_key_frame) {
     return 8;
   }
-  return image.width * image.height <= kMaxSmallPixelCount ? 5 : 7;
+  return image.width * image.height <= kMaxSmallPixelCount ? 5 : 6;
 }
+
+// The error of a chroma sample reaches four pixels, so its step should be half of luma's. VP9
+// allows no lower offset.
+constexpr int kChromaQuantizerOffset = -15;
 
 constexpr vpx_enc_frame_flags_t kInterFrameFlags =
     VP8_EFLAG_NO_REF_GF | VP8_EFLAG_NO_REF_ARF | VP8_EFLAG_NO_UPD_GF | VP8_EFLAG_NO_UPD_ARF;
@@ -38,12 +44,14 @@ struct Vp9Encoder::Context : VpxContext {
     // Probabilities and motion vectors then do not carry over from the previous frame.
     settings.g_error_resilient = VPX_ERROR_RESILIENT_DEFAULT;
     settings.kf_mode = VPX_KF_DISABLED;
-    // The caller fixes the quantizer. The other modes insert key frames despite kf_mode.
-    settings.rc_end_usage = VPX_CBR;
+    // The caller fixes the quantizer, but VPX_CBR would also shorten the search, which costs 4%.
+    // The other modes insert key frames at kf_max_dist despite kf_mode.
+    settings.rc_end_usage = VPX_VBR;
+    settings.kf_max_dist = std::numeric_limits<int>::max();
     settings.rc_dropframe_thresh = 0;
     RETURN_IF_ERROR(check_status(vpx_codec_enc_init(&codec, vpx_codec_vp9_cx(), &settings, 0)));
     RETURN_IF_ERROR(
-        check_status(vpx_codec_control(&codec, VP9E_SET_DISABLE_OVERSHOOT_MAXQ_CBR, 1)));
+        check_status(vpx_codec_control(&codec, VP9E_SET_DELTA_Q_UV, kChromaQuantizerOffset)));
     RETURN_IF_ERROR(check_status(vpx_codec_control(&codec, VP9E_SET_TILE_COLUMNS, 0)));
     return check_status(vpx_codec_control(&codec, VP9E_SET_AQ_MODE, 0));
   }
