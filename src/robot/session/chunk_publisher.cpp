@@ -34,11 +34,16 @@ Result<bool> ChunkPublisher::publish_chunk(const ChunkHeader& header, const prot
     return false;
   }
   // The parent was lost, or another chunk has followed it. The motions may agree all the same.
-  if (header.sequence.value - message.parent_gap() != newest_.sequence.value &&
+  const bool has_parent = header.sequence.value - message.parent_gap() == newest_.sequence.value;
+  if (!has_parent &&
       !predict_motion(snapshot, header)
            .is_continued_by(options_.joints, trajectory, origin, header.start_time)) {
     return false;
   }
+  const bool continues_parent = has_parent && newest_.lease == header.lease &&
+                                newest_.start_time <= header.start_time &&
+                                header.start_time <= newest_.expiry_time;
+  parent_sequence_ = continues_parent ? newest_.sequence : header.sequence;
   // A chunk that starts before its parent replaces it.
   if (newest_.expiry_time < header.start_time || header.start_time < gap_end_) {
     gap_end_ = header.start_time;

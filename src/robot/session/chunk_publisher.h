@@ -26,6 +26,12 @@ class ChunkPublisher {
   PolicyStateStore& get_policy_state() { return policy_state_; }
   [[nodiscard]] const ChunkHeader& get_newest_header() const { return newest_; }
   [[nodiscard]] RobotTime get_coverage_end() const { return newest_.expiry_time; }
+  // The arm follows the newest chunk exactly, or its parent until it starts.
+  [[nodiscard]] bool is_following_plan(const MotionSnapshot& snapshot) const {
+    const PlanSequence sequence = snapshot.selector.get_started_sequence();
+    return snapshot.is_following_chunk &&
+           (sequence == newest_.sequence || sequence == parent_sequence_);
+  }
   // The start_time of the newest chunk that follows an interval without one.
   [[nodiscard]] RobotTime get_gap_end() const { return gap_end_; }
   void prefetch_buffers() const noexcept { predictor_.prefetch_buffers(); }
@@ -35,6 +41,7 @@ class ChunkPublisher {
   SharedState& shared_;
   MotionPredictor predictor_;
   ChunkHeader newest_;
+  PlanSequence parent_sequence_;  // That of newest_, unless it continues a chunk of its owner.
   Duration newest_step_{};
   RobotTime gap_end_;
   PolicyStateStore policy_state_;

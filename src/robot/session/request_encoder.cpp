@@ -91,11 +91,11 @@ void RequestEncoder::encode_committed_motion(const ChunkHeader& header,
   request.set_chunk_gap(header.sequence.value - newest.sequence.value);
   request.set_coverage_ns(std::max(newest.expiry_time - now, 0ns).count());
   request.set_motion_lag_us(static_cast<std::int32_t>(header.motion_lag / 1us));
-  // The owner has the chunk that it sent, and knows how an arm without a jerk limit brakes. If it
+  // The owner has the chunks that it sent, and knows how an arm without a jerk limit brakes. If it
   // has restarted, its refusal costs a round trip, so a long route always carries the motion.
   if (Duration{request.round_trip_ns()} < kMaxRecoveryStep / 2 && request.chunk_gap() == 1 &&
-      newest.lease == header.lease && now < newest.expiry_time && snapshot.is_following_chunk &&
-      snapshot.selector.get_started_sequence() == newest.sequence &&
+      newest.lease == header.lease && now < newest.expiry_time &&
+      publisher_.is_following_plan(snapshot) &&
       std::ranges::none_of(context_.options.joints,
                            [](const auto& joint) { return joint.max_jerk.has_value(); })) {
     request.clear_committed_motion();

@@ -95,6 +95,20 @@ TEST_F(ChunkTest, OmitsCommittedMotionOnlyWhileItFollowsTheOwnersPreviousChunk) 
   EXPECT_EQ(count_complete_requests(1), 1);
 }
 
+TEST_F(ChunkTest, OmitsCommittedMotionWhileTheNewestChunkAwaitsItsStart) {
+  cluster.brains[0].min_delay = 150ms;
+  cluster.arm_goal = -1000;
+  cluster.run_for(1s);
+  const std::vector<SentMessage> requests = cluster.find_messages(kRequestCase, start_time);
+  ASSERT_GE(requests.size(), 9);
+  for (const SentMessage& sent : requests) {
+    EXPECT_FALSE(sent.message.chunk_request().has_committed_motion());
+  }
+  JointSample expected(2);
+  cluster.brains[0].plan.sample_state(cluster.ticks.back().time, expected.get_target());
+  EXPECT_NEAR(cluster.ticks.back().arm_position, expected.positions[kArmJoint], 2e-4);
+}
+
 TEST_F(ChunkTest, ChunkExpiresAtTheHorizonAndTheArmBrakesToAHold) {
   cluster.is_link_up = false;
   ASSERT_TRUE(cluster.run_until([&] { return cluster.count_fallback_ticks(start_time) > 0; }));
