@@ -217,7 +217,7 @@ void ChunkSession::encode_scheduling_fields(RobotTime now, PlanSequence sequence
   request.set_extra_reply_count(
       std::max<int>(get_link().get_copy_count(is_loss_costly) - 1, needs_copy));
   const Duration round_trip =
-      std::max(get_round_trips().get_likely_round_trip(),
+      std::max(get_round_trips().get_likely_round_trip() - get_link().get_drained_delay(),
                get_round_trips().get_min_round_trip() + get_link().get_queueing_allowance() / 2);
   request.set_round_trip_ns(round_trip.count());
   request.set_extra_margin_us(

@@ -11,6 +11,11 @@ constexpr double kEnvelopeDecayFactor = 0.7;
 constexpr Duration kNoiseFloorTime = 3s;
 // A cell that is full at the minimum demand must not pass for a noisy path.
 constexpr Duration kMaxNoiseFloor = 4ms;
+// The queue of a cell that has just become full. It forms within two periods.
+constexpr Duration kFullCellDelay = 90ms;
+// A delay counts as that queue once it exceeds the jitter's tail by this many jitters.
+constexpr double kFullCellJitterCount = 4;
+constexpr Duration kMinJitter = 2ms;
 
 double compute_smoothing_weight(Duration elapsed, Duration time_constant) {
   return to_seconds(elapsed) / to_seconds(elapsed + time_constant);
@@ -43,6 +48,15 @@ void DelayHistory::add_sample(Duration elapsed, Duration delay, Duration jitter)
       scale_duration(delay - long_term_mean_, compute_smoothing_weight(elapsed, kMemoryTime / 2));
   peak_ = std::max(delay - 3 * jitter,
                    scale_duration(peak_, 1 - compute_smoothing_weight(elapsed, kMemoryTime)));
+}
+
+// A margin that follows the queue is too short for as long as the queue grows. One that follows the
+// peak stays long for seconds after each stall of a host.
+Duration DelayHistory::predict_cell_queue(Duration jitter, bool is_video) const {
+  // A queue enlarges video frames, so with them a short one that lasts is a warning too.
+  const double fraction = to_seconds(std::max(newest_ - 3 * jitter, is_video ? 2 * mean_ : 0ns)) /
+                          (kFullCellJitterCount * to_seconds(std::max(jitter, kMinJitter)));
+  return scale_duration(kFullCellDelay, std::clamp(fraction, 0.0, 1.0));
 }
 
 Duration DelayHistory::get_noise_floor() const {

@@ -30,6 +30,8 @@ class DelayHistory {
   [[nodiscard]] Duration get_noise_floor() const;
   // Without the part that jitter explains.
   [[nodiscard]] Duration get_peak() const { return peak_; }
+  // The delay that a contended cell may reach before the next reply.
+  [[nodiscard]] Duration predict_cell_queue(Duration jitter, bool is_video) const;
 
  private:
   Duration newest_{};

@@ -14,10 +14,9 @@ using enum FailoverDetector::State;
 constexpr double kFalseFailureRate = 1e-4;
 // Bounds the number of rounds that a failover needs.
 constexpr double kMaxLossRate = 0.5;
-// The interval between rounds of probes. It starts between the first two bounds, and backs off to
-// the third as kBackoffFraction of the time without progress.
+// The interval between rounds of probes. It starts at or above the first bound, and backs off to
+// the second as kBackoffFraction of the time without progress.
 constexpr Duration kMinRoundInterval = 10ms;
-constexpr Duration kMaxInitialRoundInterval = 30ms;
 constexpr Duration kMaxRoundInterval = 100ms;
 constexpr double kBackoffFraction = 0.1;
 // More would hardly shorten the detection on a long route, and can exhaust a policer.
@@ -27,8 +26,8 @@ constexpr float kFailingOwnerLoad = 1.5;
 // A robot leaves a slow owner for a standby with at most this fraction of its hold time.
 constexpr double kMaxHoldTimeRatio = 0.6;
 
-static_assert(kMinRoundInterval <= kMaxInitialRoundInterval &&
-              kMaxInitialRoundInterval <= kMaxRoundInterval &&
+static_assert(kMinRoundInterval <= FailoverDetector::kMaxInitialRoundInterval &&
+              FailoverDetector::kMaxInitialRoundInterval <= kMaxRoundInterval &&
               kMaxRoundInterval <= kMaxRecoveryStep);
 
 }  // namespace

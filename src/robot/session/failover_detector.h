@@ -29,6 +29,8 @@ class FailoverDetector {
 
   // The fewest consecutive losses that count as a failure, on a link without loss.
   static constexpr int kMinFailureCount = 3;
+  // The first rounds of probes are at most this far apart.
+  static constexpr Duration kMaxInitialRoundInterval = 30ms;
 
   // The session's measurements, from which every timeout is derived.
   struct Timing {

@@ -433,8 +433,16 @@ Duration LinkController::get_queueing_allowance() const {
   if (video_.is_traffic_rising()) {
     return get_max_link_delay();
   }
+  if (video_.awaits_first_chunk()) {
+    return std::min(2 * std::max(surge_delay_, delays_.get_newest()), get_max_link_delay());
+  }
   const Duration peak_delay = has_spare_airtime() ? 0ns : delays_.get_peak();
-  return std::min(2 * std::max(predict_delay(), peak_delay), get_max_link_delay());
+  const bool can_fill_cell =
+      video_.is_active() || (!has_spare_airtime() && get_path().is_request_large());
+  const Duration cell_delay =
+      can_fill_cell ? delays_.predict_cell_queue(get_path().get_jitter(), video_.is_active()) : 0ns;
+  return std::min(std::max({2 * predict_delay(), 2 * peak_delay, cell_delay}),
+                  get_max_link_delay());
 }
 
 // A late start costs an idle robot nothing, and spares a retry when a cell stalls.

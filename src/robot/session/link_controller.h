@@ -59,6 +59,11 @@ class LinkController {
   [[nodiscard]] bool is_stalled(RobotTime now) const;
   // The time that a reply may spend in a queue that the round trips do not show yet.
   [[nodiscard]] Duration get_queueing_allowance() const;
+  // The part of the measured round trips that an outage has ended.
+  [[nodiscard]] Duration get_drained_delay() const {
+    return video_.awaits_first_chunk() ? std::max(delays_.get_mean() - delays_.get_newest(), 0ns)
+                                       : 0ns;
+  }
   // It applies as far as the coverage allows.
   [[nodiscard]] Duration get_min_start_delay(Activity activity) const;
   // More frequent probes would only lengthen the queue.
@@ -74,6 +79,10 @@ class LinkController {
   // The newest reply, to a probe too, has met a queue.
   [[nodiscard]] bool has_queue() const { return is_queueing_delay(delays_.get_newest()); }
   [[nodiscard]] bool has_spare_airtime() const { return level_ <= 0; }
+  // A message that is not urgent should share the channel access of a request or a chunk.
+  [[nodiscard]] bool are_accesses_scarce() const {
+    return !has_spare_airtime() || video_.is_active();
+  }
 
   // The loss rate alone requires copies, and a single loss does not explain it.
   [[nodiscard]] bool is_lossy() const;

@@ -12,7 +12,7 @@ constexpr Duration kMaxShedTime = 1s;
 // A smaller observation takes less airtime than the rest of its request.
 constexpr double kNegligibleBytes = 256;
 // It is reached half a unit above kIdleLevel. Idle robots still yield to a short queue.
-constexpr double kVideoTargetFactor = 5;
+constexpr double kVideoTargetFactor = 4;
 
 double count_doublings(Duration from, Duration to) {
   return std::log2(std::max(to_seconds(to) / to_seconds(from), 1.0));

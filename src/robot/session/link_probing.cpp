@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "robot/session/failover_detector.h"
 #include "robot/session/link_controller.h"
 
 // How often a LinkController allows probes.
@@ -63,10 +64,17 @@ Duration LinkController::get_min_round_interval() const {
     return std::max(std::min(demand_.get_period(level_, activity_), kMaxProbeInterval),
                     2 * std::min(delays_.get_newest(), delays_.get_mean()));
   }
-  // A cell of video shows no queue until it is almost full, and then probes alone can stall it. Any
-  // brain's reply restores the fast rounds that detect a failed owner.
-  const bool is_unanswered = video_.is_active() && probe_time_ && !budget_pressure_;
-  return std::max(get_min_probe_interval(), is_unanswered ? kGapProbeInterval : 0ns);
+  // A cell of video shows no queue until it is almost full, and then probes alone can stall it.
+  // Rounds therefore overlap only where the round trip is long without a queue, and back off once
+  // every brain's reply would be overdue. Any reply restores the fast rounds.
+  const Duration wait_time = silent_time_ + get_base_delay();
+  const Duration round_trip = get_path().get_round_trips().get_likely_round_trip();
+  if (!video_.is_active() || !probe_time_ || budget_pressure_ ||
+      wait_time + FailoverDetector::kMaxInitialRoundInterval <= round_trip) {
+    return get_min_probe_interval();
+  }
+  return std::max(get_min_probe_interval(),
+                  std::min(2 * std::max(wait_time, round_trip), kGapProbeInterval));
 }
 
 Duration LinkController::get_min_seed_probe_interval(RobotTime now) const {

@@ -108,6 +108,8 @@ bool VideoControl::is_returning(RobotTime now) const {
   return now < outage_end_time_ + kReturnTime;
 }
 
+bool VideoControl::awaits_first_chunk() const { return size_fraction_ <= kFirstSizeFraction; }
+
 bool VideoControl::is_traffic_rising() const {
   return size_fraction_ > kFirstSizeFraction && size_fraction_ < 1;
 }

@@ -25,6 +25,8 @@ class VideoControl {
   [[nodiscard]] bool is_active() const { return is_active_; }
   // An outage has just ended, and other robots may still wait for their first chunk.
   [[nodiscard]] bool is_returning(RobotTime now) const;
+  // The robot has had no timely chunk since an outage, which has emptied the cell's queue.
+  [[nodiscard]] bool awaits_first_chunk() const;
   // The robot has had a timely chunk since an outage, and the cell's traffic is still rising.
   [[nodiscard]] bool is_traffic_rising() const;
   // The largest byte budget whose frames take `wire_bytes`.

@@ -472,5 +472,14 @@ TEST(LinkControllerTest, AFormerOwnersReplyDoesNotLowerTheBaseDelay) {
   EXPECT_EQ(controller.get_base_delay(), 300ms);
 }
 
+TEST(DelayHistoryTest, FirstDelayBeyondTheJitterPredictsAFullCell) {
+  DelayHistory delays;
+  delays.record_reply(6ms);
+  EXPECT_EQ(delays.predict_cell_queue(/*jitter=*/2ms, /*is_video=*/false), 0ms);
+  delays.record_reply(20ms);
+  EXPECT_EQ(delays.predict_cell_queue(/*jitter=*/2ms, /*is_video=*/false), 90ms);
+  EXPECT_EQ(delays.predict_cell_queue(/*jitter=*/10ms, /*is_video=*/false), 0ms);
+}
+
 }  // namespace
 }  // namespace fleetbrain

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "robot/session/link_controller.h"
+
 namespace fleetbrain {
 namespace {
 
@@ -88,6 +90,54 @@ TEST_F(VideoControlTest, QualityAlsoReturnsWithAnOwnerThatGetsJpeg) {
     receive_chunk();
   }
   EXPECT_EQ(control.limit_budget(30'000), 30'000);
+}
+
+TEST(VideoProbingTest, RoundsOverlapOnlyUntilTheirRepliesWouldBeOverdue) {
+  LinkController link({.observation_bytes = 200}, /*random_seed=*/1);
+  const Endpoint owner{.port = 1};
+  const RobotTime start_time{10s};
+  proto::UplinkMessage request;
+  request.mutable_chunk_request()->set_activity(proto::ACTIVITY_ACTIVE);
+  request.mutable_chunk_request()->mutable_frame();
+  link.record_uplink(start_time, owner, request);
+  for (int index = 0; index < 64; ++index) {
+    link.get_paths().get_active_path().get_round_trips().add_sample(start_time, 70ms, false);
+  }
+  proto::UplinkMessage probe;
+  probe.mutable_probe();
+  for (const Duration time : {0ms, 30ms, 60ms}) {
+    link.record_uplink(start_time + time, owner, probe);
+    EXPECT_EQ(link.get_min_round_interval() >= 100ms, time + 30ms > 70ms) << time.count();
+  }
+}
+
+TEST(VideoOutageTest, FirstRequestDoesNotAllowForTheQueueBeforeTheOutage) {
+  LinkController link({.horizon = 1s, .observation_bytes = 200}, /*random_seed=*/1);
+  const Endpoint owner{.port = 1};
+  RobotTime now{10s};
+  for (std::uint64_t sequence = 1; sequence <= 40; ++sequence, now += 100ms) {
+    proto::UplinkMessage request;
+    request.mutable_chunk_request()->set_sequence(sequence);
+    request.mutable_chunk_request()->mutable_frame();
+    link.record_uplink(now, owner, request);
+    proto::DownlinkMessage reply;
+    reply.mutable_chunk()->set_sequence(sequence);
+    reply.mutable_chunk()->mutable_schedule()->set_arrival_time_us(
+        static_cast<std::uint32_t>(now.time_since_epoch() / 1us));
+    link.record_downlink(now + (sequence <= 20 ? 10ms : 60ms), owner, reply);
+    // The first delayed reply predicts a full cell.
+    EXPECT_TRUE(sequence != 21 || link.get_queueing_allowance() >= 90ms);
+  }
+  EXPECT_EQ(link.get_drained_delay(), 0ms);
+  proto::UplinkMessage probe;
+  probe.mutable_probe();
+  link.record_uplink(now, owner, probe);
+  link.record_uplink(now += 1s, owner, probe);
+  proto::DownlinkMessage reply;
+  reply.mutable_probe_reply()->set_send_time_ns(to_nanoseconds(now));
+  link.record_downlink(now + 10ms, owner, reply);
+  EXPECT_GT(link.get_drained_delay(), 40ms);
+  EXPECT_EQ(link.get_queueing_allowance(), 90ms);
 }
 
 TEST_F(VideoControlTest, JpegIsNeverLimited) {
