@@ -320,11 +320,15 @@ void LedgerSession::handle_timeout(RobotTime now) {
                                state.active_epoch == reported_state_.active_epoch &&
                                reported_state_.session_state == SessionState::kRefused;
     const ReportedState previous_state = std::exchange(reported_state_, state);
+    // The sync that acknowledges a task can follow the request that starts it.
+    const bool is_working =
+        state.session_state == SessionState::kCloud && context_.attempts.has_attempt();
     const bool is_urgent =
-        state.attempt_revision != previous_state.attempt_revision ||
-        state.active_epoch != previous_state.active_epoch ||
-        (previous_state.accepts_task && state.session_state == SessionState::kCloud) ||
-        has_pending_work() || context_.message_sender.get_link().has_spare_airtime();
+        (!is_working &&
+         (state.attempt_revision != previous_state.attempt_revision ||
+          (previous_state.accepts_task && state.session_state == SessionState::kCloud))) ||
+        state.active_epoch != previous_state.active_epoch || has_pending_work() ||
+        !context_.message_sender.get_link().are_accesses_scarce();
     schedule_call(is_readmitted ? std::max(now, chunks_.get_gap_end()) : now,
                   is_urgent ? 0ns : kMaxSyncDeferral);
     is_next_call_periodic_ = false;
@@ -369,8 +373,10 @@ void LedgerSession::encode_sync_request(RobotTime now, proto::SyncRequest& reque
   request.set_accepts_task(reported_state_.accepts_task);
   request.set_is_periodic(is_next_call_periodic_ &&
                           reported_state_.session_state == SessionState::kCloud);
-  request.set_allows_deferred_reply(request.is_periodic() &&
-                                    !context_.message_sender.get_link().has_spare_airtime());
+  request.set_allows_deferred_reply(
+      context_.message_sender.get_link().are_accesses_scarce() &&
+      reported_state_.session_state == SessionState::kCloud &&
+      (is_next_call_periodic_ || (context_.attempts.has_attempt() && !has_pending_work())));
   request.set_activity(chunks_.get_demand().encode_activity());
   request.set_access_point(context_.options.access_point);
   // Without input no request updates the congestion level, and a path's losses falsify it.

@@ -50,6 +50,33 @@ TEST_F(SyncTimingTest, IgnoresAnAssignmentThatALaterSyncHasDeclined) {
   EXPECT_EQ(std::ranges::count(cluster.ticks, PickState::kAssigned, &TickRecord::pick_state), 0);
 }
 
+// The slow start of large requests leaves no spare airtime.
+TEST(SharedAccessTest, TaskIsAcknowledgedWithARequestAndThePermitIsRequestedAtOnce) {
+  RobotOptions options = make_test_options();
+  options.observation_bytes = 60'000;
+  options.min_observation_bytes = 5'000;
+  ScriptedCluster cluster(options);
+  cluster.observation_bytes = 5'000;
+  cluster.run_for(2s);
+  cluster.assign_task("a");
+  ASSERT_TRUE(cluster.run_until(PickState::kAssigned));
+  cluster.run_for(200ms);
+  const std::vector<SentMessage> syncs = cluster.find_messages(kSyncCase);
+  const auto acknowledgement = std::ranges::find_if(
+      syncs, [](const auto& sent) { return sent.message.sync_request().has_current_attempt(); });
+  ASSERT_NE(acknowledgement, syncs.end());
+  EXPECT_TRUE(acknowledgement->message.sync_request().allows_deferred_reply());
+  EXPECT_EQ(std::ranges::count(cluster.find_messages(kRequestCase), acknowledgement->time,
+                               &SentMessage::time),
+            1);
+
+  cluster.get_core().request_permit();
+  cluster.run_for(15ms);
+  const proto::SyncRequest sync = cluster.find_messages(kSyncCase).back().message.sync_request();
+  EXPECT_TRUE(sync.requests_permit());
+  EXPECT_FALSE(sync.allows_deferred_reply());
+}
+
 TEST(LinkReportTest, ArmWithoutAControlLoopReportsNoCongestion) {
   RobotOptions options = make_test_options();
   options.observation_bytes = 30'000;
