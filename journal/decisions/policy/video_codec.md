@@ -41,10 +41,33 @@ JPEG's bytes divided by VP9's, summed over six clips, at equal PSNR, without pac
 | | 8 | 1.50 | 1.46 | 1.70 | 1.9 |
 
 Speed 7 came first. On the wire, two wrists and a fixed camera then gained 3.38, 3.60 and 3.54 at qualities 50, 75 and 90, against a target of 3.5.
-Speed 5 gives 3.57, 3.60 and 3.79, for 20% more of the robot's encoding time. Pictures above 352 x 288 stay at 7, and miss the target with those cameras: 3.34 and 2.79 at 640 x 480.
-`VPX_Q` gained 1% over `VPX_CBR`, but its source shows periodic key frames.
+Speed 5 gives 3.57, 3.60 and 3.79, for 20% more of the robot's encoding time. Pictures above 352 x 288 are [below](#large-pictures).
 
 Of a 1,560-byte frame's 2,950 bytes on the wire, about 900 are one parity fragment for two or three data fragments.
+
+## Large pictures
+
+At 640 x 480 the two wrists and the fixed camera gained 3.64, 3.25 and 3.76 on the wire over 12 s. The codec alone, on 4 s of the clips, one frame back:
+
+| Change, against speed 7 and `VPX_CBR` | Quality 50 | 75 | 90 | Encoding, ms a picture at 75 | Kept |
+|---|---|---|---|---|---|
+| None | 3.67 | 3.32 | 3.81 | 7 | |
+| Chroma quantizer -15 | 3.78 | 3.44 | 4.12 | 7-8 | Yes, and in all rows below |
+| `VPX_VBR` | 3.94 | 3.54 | 4.27 | 7 | Yes. `kf_max_dist` removes its key frames |
+| `VPX_VBR`, speed 6 | 4.02 | 3.61 | 4.34 | 9 | Yes |
+| `VPX_VBR`, speed 5 | 4.30 | 3.72 | 4.38 | 15 | No |
+| The good-quality deadline | 5.40 | 4.13 | 4.95 | 29 | No |
+| Every fourth frame 8 quantizers finer | 3.86 | 3.44 | 4.00 | 8 | No |
+| Screen content; sharpness 3 | 3.85; 3.72 | 3.33; 3.30 | 3.90; 3.72 | 11; 8 | No |
+
+libvpx's denoiser lost 17% at quality 75. Noise-free input saves only 2% there, so no denoiser can gain more. Sharpening the chroma against the decoder's
+triangle filter changed less than 2% at quality 75, and lost up to 28% at 90. Without error resilience, which lost frames need, the gain would be 2%.
+
+**Speed 5 was a wrong guess.** On the busy host it took 60-96 ms of CPU a request, and frames were 12-21% larger than at speed 6. The likely cause: an encoding starts twice
+its duration before its request, and so before the previous frame's confirmation.
+
+The wire now gains 3.97, **3.42** and 4.12, and 3.98, 3.43 and 4.22 in a second run. Quality 75 misses the target of 3.5 by 2%. The codec alone has 3.74 there over the whole clips.
+The failover's JPEG and key frame take 4% of a run of 12 s. The rest is loss, and parity and request fields, which weigh more beside a small frame.
 
 ## What a budget means
 
@@ -53,7 +76,7 @@ Of a 1,560-byte frame's 2,950 bytes on the wire, about 900 are one parity fragme
 | Bytes on the wire only | A budget that suits the JPEG for an older brain is five times too large, so congestion would cut it long before a frame shrinks. Not built |
 | A size as JPEG, and a limit on the wire | Chosen. It equals the simulator's meaning, and the JPEG is ready as a fallback. Finding the quality costs one JPEG pass, 7% of the encoding |
 
-The quantizers with JPEG's PSNR were 53-55, 39-42, 33-37, 25-30 and 15-19 at qualities 10, 30, 50, 75 and 90. That is 11.5 ln(scale) - 17.4, within about
+The quantizers with JPEG's PSNR were 53-55, 39-42, 33-37, 25-30 and 15-19 at qualities 10, 30, 50, 75 and 90. That is 11.5 ln(scale) - 17.4 (- 16.4 with the finer chroma), within about
 0.7 dB on each clip. On the tests' sine waves video is 2.2 dB worse than that JPEG. A loop on the measured error would need a JPEG decoding on the robot, and was not built.
 
 The loop that meets the budget, at 1,000 bytes a camera with a key frame every 4 s, over four sets of cameras:
