@@ -59,6 +59,7 @@ class Worker:
         self.last_log_time = -math.inf
         self.last_success_time = -math.inf
         self.has_example_chunk = False
+        self.example_chunks: list[EncodedChunk] = []  # Of the newest run of the example.
         self.batch_timeout_s: float = settings.get("batch_timeout_s", math.inf)
         self.batch_start_time = -math.inf
         self.success_duration_s = 0.0  # Of the last call that returned.
@@ -112,7 +113,7 @@ class Worker:
         for index, chunk in enumerate(chunks):
             if self.caches:
                 self.caches.check_size(index)
-            self.encoder.convert_chunk(chunk)
+            self.example_chunks = [] if chunk is None else [self.encoder.convert_chunk(chunk)]
         if self.has_example_chunk and chunks[0] is None:
             raise ValueError("the policy returned None for the example, which it accepted before")
         self.has_example_chunk = chunks[0] is not None
@@ -273,7 +274,7 @@ def serve_policy(compute_chunks: PolicyFunction, example_tensors: Mapping[str, A
                 worker.run_example(size, Purpose.WARM_UP)
                 if settings.get("accepts_progress"):
                     connection.send_reply({"type": "progress"})
-            connection.send_chunks([])
+            connection.send_chunks(worker.example_chunks if settings.get("accepts_example") else [])
             while True:
                 request = protocol.BatchRequest(connection)
                 chunks = worker.run_batch(request)

@@ -3,9 +3,12 @@
 #include <sys/eventfd.h>
 #include <sys/wait.h>
 
+#include <cmath>
 #include <csignal>
 #include <numeric>
 
+#include "motion/chunk_validation.h"
+#include "motion/motion_plan.h"
 #include "policy/python/worker_protocol.h"
 #include "support/common/check.h"
 #include "support/common/process.h"
@@ -21,6 +24,7 @@ PythonPolicy::PythonPolicy(const PythonSettings& settings, const ClusterConfig& 
                                    std::move(isolation))),
       handle_output_(std::move(handle_output)),
       joints_(config.policy.joints),
+      horizon_(config.control.horizon),
       stager_(config.policy.max_batch, max_batch_bytes),
       cancel_event_(eventfd(0, EFD_CLOEXEC)) {
   CHECK(!joints_.empty());
@@ -47,7 +51,7 @@ Result<> PythonPolicy::warm_up() {
     }
     start_time = read_brain_clock();
   }
-  RETURN_IF_ERROR(finish_call(result ? decode_reply({}, {}, {}) : result, start_time, timeout));
+  RETURN_IF_ERROR(finish_call(result ? check_warm_up_reply() : result, start_time, timeout));
   if (std::optional<PolicyInput> input = std::exchange(failed_reference_, std::nullopt)) {
     const auto fault = run_reference(*input, timeout);
     RETURN_IF_ERROR(fault);
@@ -58,6 +62,35 @@ Result<> PythonPolicy::warm_up() {
     }
   }
   return {};
+}
+
+Result<> PythonPolicy::check_warm_up_reply() {
+  // The policy has refused its example, or the worker's package is older than 0.5.0.
+  if (reply_data_bytes_ == 0) {
+    return decode_reply({}, {}, {});
+  }
+  // As Worker.make_example: at rest in the middle of each joint's range.
+  JointSample start(joints_.size());
+  PolicyInput example;
+  for (std::size_t index = 0; index < joints_.size(); ++index) {
+    const double middle = (joints_[index].min_position + joints_[index].max_position) / 2;
+    start.positions[index] = std::isfinite(middle) ? middle : 0;
+  }
+  example.joint_positions.assign(start.positions.begin(), start.positions.end());
+  example.joint_velocities.resize(joints_.size());
+  example.delay = 1ms;
+  example.committed_motion = {joints_.size(), example.delay, example.joint_positions,
+                              std::vector<float>(2 * joints_.size())};
+  std::ranges::copy(example.joint_positions,
+                    std::back_inserter(example.committed_motion.positions));
+  example.horizon = horizon_;
+  PolicyChunk chunk;
+  const std::size_t input_index = 0;
+  RETURN_IF_ERROR(decode_reply({&example, 1}, {&input_index, 1}, {&chunk, 1}));
+  const Result<> result = faults_.empty() ? fit_trajectory(joints_, start.get_state(), {}, chunk)
+                                          : Error{faults_.front().message};
+  return result ? result
+                : Error{"answered its example with an unusable chunk: " + result.error().message};
 }
 
 void PythonPolicy::submit_batch(std::span<const PolicyInput> inputs) {

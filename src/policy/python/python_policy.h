@@ -55,6 +55,8 @@ class PythonPolicy final : public Policy {
   Result<> finish_call(const Result<>& result, BrainTime start_time, Duration timeout);
   // Fills reply_ and reply_data_bytes_.
   Result<> receive_message(BrainTime deadline);
+  // The reply to a warm-up. Fails if no robot could use the chunk for the policy's example.
+  Result<> check_warm_up_reply();
   Result<> decode_reply(std::span<const PolicyInput> inputs,
                         std::span<const std::size_t> input_indices, std::span<PolicyChunk> chunks);
 
@@ -62,6 +64,7 @@ class PythonPolicy final : public Policy {
   WorkerCommand command_;
   OutputHandler handle_output_;
   std::vector<JointSpecification> joints_;
+  Duration horizon_;
   std::string warm_up_request_;
   std::string request_;
   std::string reply_;

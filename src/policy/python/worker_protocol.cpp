@@ -257,6 +257,7 @@ void encode_warm_up(const ClusterConfig& config, Duration batch_timeout, std::st
               {"joints", std::move(joints)},
               {"accepts_progress", true},
               {"accepts_attachments", true},
+              {"accepts_example", true},
               {"batch_timeout_s", to_seconds(batch_timeout)},
               {"max_batch", config.policy.max_batch},
               {"horizon_s", to_seconds(config.control.horizon)}};

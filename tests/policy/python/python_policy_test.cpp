@@ -330,6 +330,17 @@ TEST_F(PythonPolicyTest, CancelEndsABlockedCall) {
   EXPECT_THAT(call.get(), HasSubstr("cancelled"));
 }
 
+TEST_F(PythonPolicyTest, WarmUpFailsIfNoRobotCouldUseTheChunkForTheExample) {
+  for (const char* argument : {"far_positions", "far_actions"}) {
+    create_policy(make_command(argument));
+    EXPECT_THAT(get_error(policy->warm_up()), HasSubstr("\"shoulder\" has position=10000"));
+  }
+  for (const char* argument : {"actions", "hold", "refusal"}) {
+    create_policy(make_command(argument));
+    EXPECT_EQ(get_error(policy->warm_up()), "") << argument;
+  }
+}
+
 TEST_F(PythonPolicyTest, WarmUpNamesTheCauseOfItsFailure) {
   create_policy(make_command("broken"));
   EXPECT_THAT(get_error(policy->warm_up()), HasSubstr("RuntimeError: out of accelerator memory"));

@@ -11,6 +11,14 @@ import numpy as np
 
 from fleetbrain.policy import Chunk, Observation, Task, serve_policy
 
+CONSTANT_CHUNKS = {
+    "far_positions": Chunk([[1e4, 0]], 0.1),
+    "far_actions": Chunk.from_actions([[1e4, 0]] * 10, 20),
+    "actions": Chunk.from_actions([[1, 0]] * 10, 20),
+    "hold": Chunk.hold_position(),
+    "refusal": None,
+}
+
 
 def attach_values(entry: Observation, task: Task) -> Chunk:
     """The task's payload is a Python literal of the outputs."""
@@ -93,5 +101,7 @@ if __name__ == "__main__":
         signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
     if "no_list" in sys.argv:
         serve_policy(lambda batch: None)  # type: ignore[arg-type, return-value]
+    if sys.argv[-1] in CONSTANT_CHUNKS:
+        serve_policy(lambda batch: [CONSTANT_CHUNKS[sys.argv[-1]]] * len(batch))
     serve_policy(ScriptedPolicy().compute_chunks,
                  warm_up_batch_sizes=[1, 8, 64, 128] if "padded" in sys.argv else None)
