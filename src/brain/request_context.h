@@ -60,6 +60,7 @@ struct RequestContext {
   Duration queue_time{};
   Duration model_time{};
 
+  std::uint32_t isolation_bits = 0;  // The IsolationState that the robot carries.
   bool is_recorded = false;
 
   // The start delay of a chunk that is probably sent by `likely_time`, and almost certainly by

@@ -99,6 +99,7 @@ proto::UplinkMessage BrainHarness::make_request(Robot& robot) {
   encode_trajectory(make_trajectory(0), *request.mutable_committed_motion());
   request.set_joint_fingerprint(compute_joint_fingerprint(config_->policy.joints));
   request.set_coverage_ns(std::max(robot.coverage_end - now, 0ns).count());
+  request.set_trial_count(robot.isolation_bits);
   if (robot.has_task) {
     request.mutable_task()->set_task_id(robot.task_id);
   }
@@ -212,6 +213,8 @@ void BrainHarness::send_datagram(const Endpoint& destination, std::string_view p
     }
     robot.next_request_time =
         std::max(robot.next_request_time, now + Duration{reply.go_local().retry_after_ns()});
+  } else if (reply.probe_reply().trial_count() != 0) {
+    robot.isolation_bits = reply.probe_reply().trial_count();
   } else if (reply.has_invitation()) {
     ++robot.invitation_count;
     const BrainTime time{Duration{reply.invitation().observation_time_ns()} - kRobotClockOffset};
@@ -237,6 +240,7 @@ void BrainHarness::accept_chunk(Robot& robot, const proto::Chunk& chunk) {
 
 void BrainHarness::apply_schedule(Robot& robot, std::uint64_t sequence,
                                   const proto::RequestSchedule& schedule) {
+  robot.isolation_bits = schedule.trial_count();
   if (!schedule.has_next_request_ns()) {
     return;
   }

@@ -34,6 +34,7 @@ class BrainHarness : public BrainEnvironment, public DatagramSink {
     Duration min_period{};
     Duration period = 100ms;
     std::uint64_t accepted_sequence = 0;
+    std::uint32_t isolation_bits = 0;  // Of the newest reply.
     BrainTime coverage_end;
     Duration uncovered_time{};  // Between the expiry of one chunk and the start of the next.
     Duration max_hold_time{};

@@ -333,6 +333,15 @@ void BatchDispatcher::start_batch(BrainTime now, std::size_t worker_index, bool 
     if (robot == nullptr || (is_trial && replies_.refuse_if_quarantined(now, context))) {
       continue;
     }
+    if (const TrialPermission permission = is_trial
+                                               ? state_.isolation.get_trial_permission(now, context)
+                                               : TrialPermission::kGranted;
+        permission != TrialPermission::kGranted) {
+      if (permission == TrialPermission::kMissing) {
+        replies_.send_go_local(now, context, proto::GoLocal::REASON_DEADLINE);
+      }
+      continue;
+    }
     if (const std::lock_guard lock(robot->plan_mutex);
         !robot->plan.adopt_plan(state_.policy.joints, context, committed_motion) ||
         !robot->attachments.resolve_state(context, robot->plan.get_parent_sequence(),

@@ -29,45 +29,50 @@ const InputRecord& FaultIsolation::get_record(RobotKey robot_key) const {
   return entry != records_.end() ? entry->second : kTrustedRecord;
 }
 
-void FaultIsolation::adopt_state(BrainTime now, const RequestContext& request_context,
-                                 const proto::ChunkRequest& request, bool is_new_lease) {
+void FaultIsolation::adopt_state(BrainTime now, const RequestContext& request, bool is_new_lease,
+                                 bool is_failover) {
   // The robot has passed its trial on the old version.
-  if (is_new_lease && request.trial_count() == 0 && excuses_trial(request_context)) {
-    records_.erase(request_context.robot_key);
+  if (is_new_lease && request.isolation_bits == 0 && excuses_trial(request)) {
+    records_.erase(request.robot_key);
   }
   // Later requests repeat this brain's own state, unless it has restarted and then received a
   // delayed request first.
-  if (const IsolationState carried = IsolationState::decode_bits(request.trial_count());
-      records_.contains(request_context.robot_key)
+  if (const IsolationState carried = IsolationState::decode_bits(request.isolation_bits);
+      records_.contains(request.robot_key)
           ? is_new_lease
-          : carried.quarantine_duration > 0s || (is_new_lease && carried.trial_count > 0)) {
-    InputRecord& record = records_[request_context.robot_key];
-    record.adopt_quarantine(now, carried, request_context.task_hash);
+          : carried.quarantine_duration > 0s || carried.token.process_number != 0 ||
+                (is_new_lease && carried.trial_count > 0)) {
+    InputRecord& record = records_[request.robot_key];
+    record.adopt_quarantine(now, carried, request.task_hash);
     record.has_failed_proven_model = carried.trial_count > 0 && !carried.is_from_canary;
+    // A robot moves by choice only while it awaits no trial.
+    const bool is_lost = carried.token.process_number != 0 &&
+                         (is_failover || carried.token.epoch == request.epoch.value % 8);
+    record.has_failed_trial = carried.token.has_failed_trial != 0 || is_lost;
+    // A round trip for a token could cost the robots of a hung brain their coverage.
+    record.needs_token =
+        record.has_failed_trial || (request.coverage == 0ns && record.trial_count > 0);
   }
-  if (const InputRecord& known = get_record(request_context.robot_key);
-      request_context.task_hash != 0 &&
+  if (const InputRecord& known = get_record(request.robot_key);
+      request.task_hash != 0 &&
       (known.task_trial_sequence || !known.quarantine.failed_task_hashes.empty())) {
-    InputRecord& record = records_[request_context.robot_key];
+    InputRecord& record = records_[request.robot_key];
     record.require_trials(record.failure_time, 1);
-    record.task_trial_sequence = request_context.sequence;
+    record.task_trial_sequence = request.sequence;
   }
 }
 
-bool FaultIsolation::leave_trial_to_copy(const RequestContext& request_context,
-                                         const proto::ChunkRequest& request) {
-  const std::uint32_t token = IsolationState::decode_bits(request.trial_count()).process_token;
-  const std::uint32_t own_token = make_token(request_context.epoch);
-  const auto entry = records_.find(request_context.robot_key);
-  if (token == 0 || token == own_token || token % 16 != own_token % 16 || entry == records_.end() ||
-      entry->second.state == InputState::kTrusted ||
-      entry->second.state == InputState::kQuarantined) {
-    return false;
+TrialPermission FaultIsolation::get_trial_permission(BrainTime now,
+                                                     const RequestContext& request) const {
+  const TrialToken own = get_state(now, request.robot_key, request.epoch, false).token;
+  const TrialToken carried = IsolationState::decode_bits(request.isolation_bits).token;
+  if (own.process_number == 0 || own == carried) {
+    return TrialPermission::kGranted;
   }
-  // If the other process has ended, the reply to the robot's probe gives it this token.
-  entry->second.state = InputState::kSuspected;
-  entry->second.process_token = own_token;
-  return true;
+  return carried.process_number != 0 && carried.process_number != own.process_number &&
+                 carried.epoch == own.epoch
+             ? TrialPermission::kOtherProcess
+             : TrialPermission::kMissing;
 }
 
 std::optional<FaultIsolation::Refusal> FaultIsolation::find_refusal(
@@ -81,17 +86,24 @@ std::optional<FaultIsolation::Refusal> FaultIsolation::find_refusal(
   return Refusal{std::min(quarantine.end_time - now, kMaxRetryTime), quarantine.cause};
 }
 
-IsolationState FaultIsolation::get_state(BrainTime now, RobotKey robot_key) const {
+IsolationState FaultIsolation::get_state(BrainTime now, RobotKey robot_key,
+                                         std::optional<Epoch> epoch, bool is_running) const {
   const InputRecord& record = get_record(robot_key);
   const Quarantine& quarantine = record.quarantine;
-  return record.state != InputState::kQuarantined
-             ? IsolationState{.trial_count = record.trial_count,
-                              .process_token =
-                                  record.state == InputState::kSuspected ? record.process_token : 0,
-                              .is_from_canary = record.trial_count > 0 && is_excusing_ &&
-                                                !record.has_failed_proven_model}
-             : IsolationState{record.trial_count, quarantine.task_hash != 0,
-                              std::max(quarantine.end_time, now) - now, quarantine.duration};
+  IsolationState state{
+      .trial_count = record.trial_count,
+      .is_from_canary = record.trial_count > 0 && is_excusing_ && !record.has_failed_proven_model};
+  if (record.state == InputState::kQuarantined) {
+    state = {record.trial_count, quarantine.task_hash != 0,
+             std::max(quarantine.end_time, now) - now, quarantine.duration};
+  }
+  state.token.has_failed_trial = record.has_failed_trial;
+  if (epoch && state.remaining_time == 0s &&
+      (record.needs_token || is_running || record.state == InputState::kQuarantined)) {
+    state.token.epoch = epoch->value & 7;
+    state.token.process_number = process_number_ & 63;
+  }
+  return state;
 }
 
 bool FaultIsolation::is_input_at_fault(const RequestContext& request) const {
@@ -111,6 +123,7 @@ bool FaultIsolation::is_suspect(const RequestContext& request_context) const {
 void FaultIsolation::handle_overdue_batch(BrainTime now, const WorkerBatch& batch) {
   for (const RequestContext& request_context : batch.request_contexts) {
     records_[request_context.robot_key].require_trials(now, 1);
+    records_[request_context.robot_key].needs_token = true;
   }
 }
 
@@ -132,6 +145,9 @@ void FaultIsolation::handle_finished_batch(BrainTime now, const FinishedBatch& b
       handle_failed_input(now, batch, request, result ? fault->message : result.error().message);
     } else if (batch.is_too_slow()) {
       handle_slow_input(now, batch, request);
+    } else if (batch.verdict == BatchVerdict::kInconclusive &&
+               batch.start_time + batch.duration > batch.late_time) {
+      records_[request.robot_key].require_trials(now, 1);
     } else if (const auto entry = records_.find(request.robot_key);
                entry != records_.end() && batch.verdict == BatchVerdict::kTimely) {
       InputRecord& record = entry->second;
@@ -157,7 +173,6 @@ void FaultIsolation::handle_failed_input(BrainTime now, const FinishedBatch& bat
       (batch.verdict == BatchVerdict::kInterrupted &&
        (record.record_interruption(request) <= kMaxInterruptionCount || !is_trial));
   record.record_failure(now, request, /*is_blamed=*/!is_excused);
-  record.process_token = make_token(request.epoch);
   if (is_excused) {
     return;
   }
@@ -186,13 +201,17 @@ void FaultIsolation::handle_slow_input(BrainTime now, const FinishedBatch& batch
     if (!batch.is_trial()) {
       record.end_trial();
     }
-  } else if (batch.kind == BatchKind::kTimedTrial &&
-             (!is_excusing_ || is_input_at_fault(request))) {
+    return;
+  }
+  record.needs_token = true;
+  if (batch.kind == BatchKind::kTimedTrial && (!is_excusing_ || is_input_at_fault(request))) {
     // Two consecutive stalls also fail a timed trial, so the first quarantine lasts one period.
-    start_quarantine(now, request, record.quarantine.duration == 0s ? 0ns : batch.duration,
+    const bool is_first = !record.has_failed_trial && record.quarantine.duration == 0s;
+    start_quarantine(now, request, is_first ? 0ns : batch.duration,
                      "the policy took " + std::to_string(batch.duration / 1ms) +
                          " ms for this robot's input alone",
                      /*has_raised=*/false);
+    record.has_failed_trial = is_first;
   }
 }
 

@@ -9,6 +9,12 @@
 
 namespace fleetbrain {
 
+enum class TrialPermission : std::uint8_t {
+  kGranted,
+  kMissing,      // A refusal gives the robot the token.
+  kOtherProcess  // The robot has the token of a copy of this brain, which a refusal would replace.
+};
+
 // Finds the robots whose inputs make the policy raise, crash, hang or overrun, and keeps those
 // inputs from it. It turns the verdicts of batches into the transitions of InputState. See
 // journal/decisions/brain/fault_isolation.md.
@@ -24,7 +30,7 @@ class FaultIsolation {
 
   FaultIsolation(BrainEnvironment& environment, std::uint64_t random_value)
       : environment_(environment),
-        process_number_(static_cast<std::uint32_t>(random_value % 255) + 1) {}
+        process_number_(static_cast<std::uint32_t>(random_value % 63) + 1) {}
   void update_config(const ControlConfig& control) { control_ = control; }
   // While the model itself is on trial, a failure quarantines only a robot that also fails
   // another version.
@@ -32,13 +38,10 @@ class FaultIsolation {
 
   // Call it for each request. Takes over the IsolationState of a previous owner, or of this brain
   // before a restart, and requires a trial of the first task after a failure with a task.
-  void adopt_state(BrainTime now, const RequestContext& request_context,
-                   const proto::ChunkRequest& request, bool is_new_lease);
-  // Call it after adopt_state. Several copies of a brain can each suspect the robot. It returns the
-  // token of the newest reply, so that only one of them runs the trial. The others ignore the
-  // request.
-  bool leave_trial_to_copy(const RequestContext& request_context,
-                           const proto::ChunkRequest& request);
+  void adopt_state(BrainTime now, const RequestContext& request, bool is_new_lease,
+                   bool is_failover);
+  [[nodiscard]] TrialPermission get_trial_permission(BrainTime now,
+                                                     const RequestContext& request) const;
   // Set if the request must not reach the policy.
   [[nodiscard]] std::optional<Refusal> find_refusal(BrainTime now,
                                                     const RequestContext& request_context) const;
@@ -46,7 +49,9 @@ class FaultIsolation {
   [[nodiscard]] std::uint32_t get_trial_count(RobotKey robot_key) const {
     return get_record(robot_key).trial_count;
   }
-  [[nodiscard]] IsolationState get_state(BrainTime now, RobotKey robot_key) const;
+  // `epoch` is that of the robot's lease if a trial is running or can start.
+  [[nodiscard]] IsolationState get_state(BrainTime now, RobotKey robot_key,
+                                         std::optional<Epoch> epoch, bool is_running) const;
   [[nodiscard]] bool is_quarantined(BrainTime now, RobotKey robot_key) const {
     return now < get_record(robot_key).quarantine.end_time;
   }
@@ -85,10 +90,6 @@ class FaultIsolation {
 
  private:
   [[nodiscard]] const InputRecord& get_record(RobotKey robot_key) const;
-  // The epoch's low bits tell a copy of the owner from the next owner.
-  [[nodiscard]] std::uint32_t make_token(Epoch epoch) const {
-    return process_number_ << 4 | static_cast<std::uint32_t>(epoch.value % 16);
-  }
   [[nodiscard]] Duration get_period() const { return from_seconds(1 / control_.rate_hz); }
   void handle_failed_input(BrainTime now, const FinishedBatch& batch, const RequestContext& request,
                            const std::string& cause);

@@ -21,6 +21,7 @@ void InputRecord::require_trials(BrainTime now, std::uint32_t count) {
 }
 
 void InputRecord::end_trial() {
+  needs_token = false;
   state = --trial_count > 0 ? InputState::kOnTrial : InputState::kTrusted;
 }
 
@@ -37,6 +38,7 @@ void InputRecord::record_failure(BrainTime now, const RequestContext& request, b
   }
   require_trials(now, is_blamed ? required_trial_count : 1);
   state = std::max(state, InputState::kSuspected);
+  needs_token = true;
   if (request.task_hash != 0 && !task_trial_sequence) {
     task_trial_sequence = request.sequence;
   }
@@ -54,6 +56,7 @@ void InputRecord::record_success(BrainTime now, const RequestContext& request, b
   }
   quarantine.end_time = std::min(quarantine.end_time, now);
   state = InputState::kOnTrial;
+  needs_token = has_failed_trial = false;
   if (has_task) {
     task_trial_sequence.reset();
     quarantine.failed_task_hashes.clear();
@@ -84,6 +87,7 @@ void InputRecord::start_quarantine(BrainTime now, const RequestContext& request,
   }
   const bool was_cleared =
       std::exchange(state, InputState::kQuarantined) != InputState::kQuarantined;
+  has_failed_trial = false;
   const bool is_same_task = quarantine.task_hash == request.task_hash;
   // After consecutive failures with different tasks, the cause is not the task's payload.
   const bool is_task_specific =

@@ -56,7 +56,9 @@ struct InputRecord {
   // A policy may skip its model for an idle robot, so only a task clears a failure with a task.
   // Unless absent, the newest request that is to be such a trial.
   std::optional<PlanSequence> task_trial_sequence;
-  std::uint32_t process_token = 0;       // As in IsolationState, for kSuspected.
+  // Since the last success or quarantine, a timed trial has overrun, or its result was lost.
+  bool has_failed_trial = false;
+  bool needs_token = false;  // The next trial needs a request with this process's TrialToken.
   bool has_failed_proven_model = false;  // It arrived with trials that no canary requires.
   std::optional<Blame> blame;
   Quarantine quarantine;

@@ -47,18 +47,36 @@ bool ReplySender::refuse_if_quarantined(BrainTime now, const RequestContext& req
   return refusal.has_value();
 }
 
+IsolationState ReplySender::get_isolation_state(BrainTime now, RobotKey robot_key) const {
+  if (state_.isolation.get_trial_count(robot_key) == 0) {
+    return {};
+  }
+  const RobotEntry* robot = state_.robots.find_robot(robot_key);
+  const bool is_running = state_.find_timed_trial(robot_key) != nullptr;
+  const bool has_trial =
+      robot != nullptr && (is_running || (state_.workers.count_usable_workers(now) > 0 &&
+                                          !state_.workers.is_stalled(now)));
+  return state_.isolation.get_state(
+      now, robot_key, has_trial ? std::optional(robot->verified_epoch) : std::nullopt, is_running);
+}
+
 // Refusals can move a robot before the batch that holds its input is overdue.
 IsolationState ReplySender::get_handover_state(BrainTime now, RobotKey robot_key) const {
-  IsolationState state = state_.isolation.get_state(now, robot_key);
+  IsolationState state = get_isolation_state(now, robot_key);
   const WorkerBatch* batch = state_.workers.find_batch(robot_key);
-  if (batch != nullptr && batch->is_overdue() && batch->kind == BatchKind::kTimedTrial) {
+  if (batch == nullptr || (now <= batch->late_time && !batch->is_overdue())) {
+    return state;
+  }
+  const bool is_repeated = state.token.has_failed_trial != 0;
+  if (batch->kind == BatchKind::kTimedTrial && (batch->is_overdue() || is_repeated)) {
     // The next owner must wait for the result, which the leader relays.
-    state.remaining_time = FaultIsolation::kFirstBackoffFactor * (now - batch->start_time);
+    state.remaining_time = FaultIsolation::kFirstBackoffFactor *
+                           std::max(now - batch->start_time,
+                                    is_repeated ? state_.admission.get_control().horizon : 0ns);
     // The doubled duration tells this quarantine from the previous one, which has ended.
     state.quarantine_duration = std::max(2 * state.quarantine_duration, state.remaining_time);
-  } else if (batch != nullptr && now > batch->late_time) {
-    state.trial_count = std::max(state.trial_count, 1U);
   }
+  state.trial_count = std::max(state.trial_count, 1U);
   return state;
 }
 
@@ -83,7 +101,7 @@ void ReplySender::reply_to_probe(BrainTime now, BrainTime arrival_time, const En
       state_.isolation.is_quarantined(now, key) || state_.find_timed_trial(key) != nullptr;
   reply.set_trial_count(get_handover_state(now, key).encode_bits());
   reply.set_can_serve(is_quarantined ? !state_.is_draining : state_.can_serve(now));
-  reply.set_is_stalled(!is_quarantined && state_.workers.is_stalled());
+  reply.set_is_stalled(!is_quarantined && state_.workers.is_stalled(now));
   reply.set_has_capacity(probe.has_owner_load() && reply.can_serve() && !reply.is_stalled() &&
                          !is_quarantined && state_.admission.reserve_capacity(now, robot.service));
   reply.set_model_version_hash(reply.has_capacity() ? state_.timings.get_model_version_hash() : 0);
@@ -157,8 +175,7 @@ void ReplySender::fill_schedule(BrainTime now, const RequestContext& request_con
   schedule.set_reply_delay_us(to_microseconds(now - request_context.origin_time));
   schedule.set_is_at_packet_limit(state_.workers.get_driver_limits().is_at_packet_limit);
   schedule.set_hold_time_ns((now - request_context.get_last_packet_time()).count());
-  schedule.set_trial_count(
-      state_.isolation.get_state(now, request_context.robot_key).encode_bits());
+  schedule.set_trial_count(get_isolation_state(now, request_context.robot_key).encode_bits());
   RobotEntry* robot = state_.robots.find_robot(request_context.robot_key);
   confirm_picture(state_.robots, robot, schedule);
   if (robot == nullptr) {

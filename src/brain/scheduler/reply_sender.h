@@ -30,6 +30,7 @@ class ReplySender {
   [[nodiscard]] Duration compute_hold_time_p99() const;
 
  private:
+  [[nodiscard]] IsolationState get_isolation_state(BrainTime now, RobotKey robot_key) const;
   [[nodiscard]] IsolationState get_handover_state(BrainTime now, RobotKey robot_key) const;
   [[nodiscard]] std::uint32_t limit_copy_count(std::uint32_t extra_count) const;
   bool may_offer_move(BrainTime now);

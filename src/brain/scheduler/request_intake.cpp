@@ -32,6 +32,7 @@ RequestContext make_request_context(BrainTime arrival_time, const Endpoint& sour
   const Duration queueing_delay = std::max(first_packet_time - origin_time - round_trip / 2, 0ns);
   context.robot_key = robot.service.key;
   context.source = source;
+  context.isolation_bits = request.trial_count();
   context.min_margin = round_trip + queueing_delay;
   context.margin = context.min_margin + extra_margin;
   context.origin_time = origin_time;
@@ -158,9 +159,8 @@ void RequestIntake::handle_request(BrainTime now, BrainTime arrival_time, const 
         kErrorRetryTime);
     return;
   }
-  state_.isolation.adopt_state(now, request_context, request, is_new_lease);
-  if (!state_.isolation.leave_trial_to_copy(request_context, request) &&
-      !replies_.refuse_if_quarantined(now, request_context)) {
+  state_.isolation.adopt_state(now, request_context, is_new_lease, request.is_failover());
+  if (!replies_.refuse_if_quarantined(now, request_context)) {
     admit_request(now, request_context, robot, request);
   }
 }
@@ -193,7 +193,7 @@ void RequestIntake::admit_request(BrainTime now, const RequestContext& request_c
   demand.is_held = state_.policy.idle_mode == IdleMode::kHold &&
                    demand.shed_rank == ShedRank::kIdle &&
                    robot.plan.is_at_rest(joints, queued.context, queued.committed_motion) &&
-                   !(has_worker && request_input_check(request, robot));
+                   !(has_worker && request_input_check(now, request, robot));
   state_.admission.record_request(now, demand, robot.service);
   // Without a usable worker, a held chunk requires a handover, and the ledger assigns no task.
   if (!demand.is_held && !has_worker) {
@@ -224,7 +224,7 @@ bool RequestIntake::is_input_refused(const RobotEntry& robot) const {
 // True if the policy must run although the arm could be held. A missing or misshapen tensor is then
 // refused before the arm gets a task. A check starts only if it delays no queued request,
 // and a stall ends it. After a refusal or a quarantine, only a chunk of the policy ends it.
-bool RequestIntake::request_input_check(const proto::ChunkRequest& request,
+bool RequestIntake::request_input_check(BrainTime now, const proto::ChunkRequest& request,
                                         RobotEntry& robot) const {
   if (is_input_refused(robot)) {
     return true;
@@ -232,7 +232,7 @@ bool RequestIntake::request_input_check(const proto::ChunkRequest& request,
   if (robot.input_check != InputCheck::kPassed) {
     const WorkerBatch* batch = state_.workers.find_batch(robot.service.key);
     const bool is_stalled =
-        state_.workers.is_stalled() || (batch != nullptr && batch->is_overdue());
+        state_.workers.is_stalled(now) || (batch != nullptr && batch->is_overdue());
     const bool is_pending =
         !is_stalled && !request.omits_observation() && robot.service.state != ServiceState::kShed &&
         (robot.input_check == InputCheck::kPending || state_.queue.get_entries().empty());

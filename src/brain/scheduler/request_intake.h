@@ -30,7 +30,8 @@ class RequestIntake {
   void admit_request(BrainTime now, const RequestContext& request_context, RobotEntry& robot,
                      proto::ChunkRequest& request);
   // Answers an idle arm at rest without the policy.
-  bool request_input_check(const proto::ChunkRequest& request, RobotEntry& robot) const;
+  bool request_input_check(BrainTime now, const proto::ChunkRequest& request,
+                           RobotEntry& robot) const;
   [[nodiscard]] bool is_input_refused(const RobotEntry& robot) const;
   void hold_position(BrainTime now, QueuedRequest& request, RobotEntry& robot);
 

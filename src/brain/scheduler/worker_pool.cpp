@@ -231,7 +231,8 @@ FinishedBatch WorkerPool::finish_batch(BrainTime now, std::size_t worker_index,
       .finish_time = now,
       .was_timely = !has_overrun && !is_inconclusive &&
                     (batch.pause_time == 0ns || batch.verdict == BatchVerdict::kTimely),
-      .was_calibration = batch.request_contexts.empty()};
+      .was_calibration = batch.request_contexts.empty(),
+      .was_overdue = batch.is_overdue()};
   if (batch.has_task) {
     worker.newest_with_task = worker.newest;
   }
@@ -294,9 +295,12 @@ bool WorkerPool::is_policy_too_slow() const {
   return cost_model_.predict_likely_time(1) > max_batch_time_;
 }
 
-bool WorkerPool::is_stalled() const {
-  const auto overdue_count = std::ranges::count_if(
-      workers_, [](const Worker& worker) { return worker.batch && worker.batch->is_overdue(); });
+bool WorkerPool::is_stalled(BrainTime now) const {
+  const auto overdue_count = std::ranges::count_if(workers_, [&](const Worker& worker) {
+    return worker.batch && (worker.batch->is_overdue() ||
+                            (worker.newest.was_overdue &&
+                             now > worker.batch->late_time + worker.batch->pause_time));
+  });
   // One robot's input can stall two batches.
   return overdue_count >=
          std::min<std::ptrdiff_t>(std::ranges::count_if(workers_, &Worker::is_ready), 3);

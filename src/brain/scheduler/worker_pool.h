@@ -98,8 +98,9 @@ class WorkerPool {
   void exclude_pause(Duration duration);
 
   [[nodiscard]] std::size_t get_worker_count() const { return workers_.size(); }
-  // Several workers, or all the ready ones, have an overdue batch.
-  [[nodiscard]] bool is_stalled() const;
+  // Several workers, or all the ready ones, have an overdue batch, or a late one after an overdue
+  // one. The end of a batch therefore does not hide that a worker is still too slow.
+  [[nodiscard]] bool is_stalled(BrainTime now) const;
   // Workers that are ready and not hung. A stall counts as a hang once its chunks have expired.
   [[nodiscard]] std::size_t count_usable_workers(BrainTime now) const;
   // Chunks per second at the most efficient batch size, up to the driver's limit; 0 if unknown.
@@ -116,7 +117,7 @@ class WorkerPool {
   [[nodiscard]] std::size_t find_batch_size(Duration max_time) const;
   // The batch size, up to policy.max_batch, at which the most robots keep their coverage.
   [[nodiscard]] std::size_t get_max_batch_size() const { return max_batch_size_; }
-  // When the next worker is idle, at the earliest `now`. BrainTime::max() if is_stalled().
+  // When the next worker is idle, at the earliest `now`. BrainTime::max() if all are overdue.
   [[nodiscard]] BrainTime predict_free_time(BrainTime now, double deviation_count) const;
   // Returns the indices of all workers, in the order in which they will probably start a batch.
   [[nodiscard]] std::vector<std::size_t> sort_workers_by_free_time() const;
@@ -138,6 +139,7 @@ class WorkerPool {
     BrainTime finish_time;
     bool was_timely = false;
     bool was_calibration = false;
+    bool was_overdue = false;
   };
   struct Worker {
     WorkerState state = WorkerState::kStarting;

@@ -113,7 +113,9 @@ TEST_F(BlameTest, RobotCannotCarryBackAQuarantineThatHasEnded) {
     message.mutable_chunk_request()->set_trial_count(
         IsolationState{1, false, 90s, 100s}.encode_bits());
     send_message(robot, message);
-    run_for(100ms);
+    run_for(50ms);
+    send_message(robot, make_request(robot));  // With the trial's token.
+    run_for(50ms);
     EXPECT_EQ(robot.chunk_count, 1);
   }
 }

@@ -90,6 +90,7 @@ TEST_F(FaultIsolationTest, TakesOverTheTrialOfAPreviousOwner) {
         std::pair{0U, GoLocal::REASON_POLICY_FAILURE}}) {
     Robot& robot = add_robot();
     robot.effect = kCrash;
+    robot.coverage_end = now + 200ms;
     proto::UplinkMessage message = make_request(robot);
     message.mutable_chunk_request()->set_is_failover(true);
     message.mutable_chunk_request()->set_trial_count(trial_count);
@@ -124,7 +125,7 @@ TEST_F(FaultIsolationTest, LeavesTheTrialToTheCopyThatTheRobotNames) {
   const IsolationState own =
       IsolationState::decode_bits(get_refusal(robot).schedule().trial_count());
   IsolationState other = own;
-  other.process_token ^= 0x100;
+  other.token.process_number = own.token.process_number == 1 ? 2 : 1;
   for (const auto& [state, expected_count] : {std::pair{other, 1}, std::pair{own, 2}}) {
     proto::UplinkMessage message = make_request(robot);
     message.mutable_chunk_request()->set_trial_count(state.encode_bits());
@@ -137,7 +138,8 @@ TEST_F(FaultIsolationTest, LeavesTheTrialToTheCopyThatTheRobotNames) {
 TEST_F(FaultIsolationTest, RestartedBrainRunsATrialAfterTheRobotHasProbedIt) {
   Robot& robot = add_robot();
   // The harness's leases have the epoch 5.
-  std::uint32_t bits = IsolationState{.trial_count = 1, .process_token = 5}.encode_bits();
+  std::uint32_t bits =
+      IsolationState{.trial_count = 1, .token = {.epoch = 5, .process_number = 1}}.encode_bits();
   for (const int expected_count : {0, 1}) {
     proto::UplinkMessage message = make_request(robot);
     message.mutable_chunk_request()->set_trial_count(bits);
@@ -150,7 +152,7 @@ TEST_F(FaultIsolationTest, RestartedBrainRunsATrialAfterTheRobotHasProbedIt) {
 
 TEST(IsolationStateTest, KeepsTrialCountsAndRoundsTimesUp) {
   EXPECT_EQ(IsolationState{64}.encode_bits(), 64);
-  for (const Duration time : std::initializer_list<Duration>{0s, 33ms, 8s, 1h}) {
+  for (const Duration time : std::initializer_list<Duration>{0s, 330ms, 8s, 1h}) {
     const IsolationState state =
         IsolationState::decode_bits(IsolationState{64, true, time, 1h}.encode_bits());
     EXPECT_EQ(state.trial_count, 64);
@@ -159,6 +161,9 @@ TEST(IsolationStateTest, KeepsTrialCountsAndRoundsTimesUp) {
     EXPECT_LE(state.remaining_time, time + time / 200);
     EXPECT_EQ(state.quarantine_duration, 1h);
   }
+  EXPECT_GE(
+      IsolationState::decode_bits(IsolationState{1, false, 33ms, 1s}.encode_bits()).remaining_time,
+      33ms);
   EXPECT_EQ(IsolationState::decode_bits(UINT32_MAX).remaining_time, kMaxQuarantineDuration);
 }
 
@@ -238,6 +243,7 @@ TEST_F(FaultIsolationTest, RobotThatLeavesATimelyBatchNeedsNoTrial) {
 TEST_F(FaultIsolationTest, TrialThatAPauseMakesUnusableClearsNoRobot) {
   Robot& robot = add_robot();
   robot.effect = kSlow;
+  robot.coverage_end = now + 200ms;
   proto::UplinkMessage message = make_request(robot);
   message.mutable_chunk_request()->set_trial_count(1);
   send_message(robot, message);
@@ -246,7 +252,54 @@ TEST_F(FaultIsolationTest, TrialThatAPauseMakesUnusableClearsNoRobot) {
   now += 2s;
   run_for(100ms);
   ASSERT_TRUE(robot.replies.back().has_go_local());
-  EXPECT_EQ(send_probe(robot).trial_count(), 1);
+  EXPECT_EQ(IsolationState::decode_bits(send_probe(robot).trial_count()).trial_count, 1);
+}
+
+TEST_F(FaultIsolationTest, LateBatchThatAPauseInterruptsRequiresATrial) {
+  Robot& robot = start_fleet();
+  robot.effect = kSlow;
+  while (effect_count == 0) {
+    run_for(1ms);
+  }
+  for (Robot& other : robots) {
+    other.is_running = false;
+  }
+  run_for(50ms);
+  now += 2s;
+  run_for(100ms);
+  EXPECT_EQ(IsolationState::decode_bits(send_probe(robot).trial_count()).trial_count, 1);
+}
+
+TEST(SeveralWorkersTest, TrialWaitsUntilTheRobotHasReturnedItsToken) {
+  FaultIsolationHarness brain(/*worker_count=*/2);
+  BrainHarness::Robot& robot = brain.add_robot();
+  robot.effect = kRaise;
+  for (int count = 0; count < 3; ++count) {
+    robot.isolation_bits = 0;  // No reply arrives.
+    brain.send_message(robot, brain.make_request(robot));
+    brain.run_for(100ms);
+  }
+  EXPECT_EQ(brain.effect_count, 1);
+  brain.send_message(robot, brain.make_request(robot));
+  brain.run_for(100ms);
+  EXPECT_EQ(brain.effect_count, 2);
+}
+
+TEST(LostTrialTest, MakesTheNextSlowTrialFinalOnlyAfterAFailover) {
+  for (const bool is_failover : {false, true}) {
+    FaultIsolationHarness brain;
+    brain.start_fleet();
+    BrainHarness::Robot& robot = brain.add_robot();
+    robot.effect = kSlow;
+    robot.isolation_bits =
+        IsolationState{.trial_count = 1, .token = {.epoch = 4, .process_number = 1}}.encode_bits();
+    proto::UplinkMessage message = brain.make_request(robot);
+    message.mutable_chunk_request()->set_is_failover(is_failover);
+    brain.send_message(robot, message);
+    robot.is_running = true;
+    brain.run_for(5s);
+    EXPECT_EQ(brain.effect_count, is_failover ? 1 : 2);
+  }
 }
 
 TEST_F(FaultIsolationTest, FailedWarmUpEndsTheQuarantineOnEveryBrain) {

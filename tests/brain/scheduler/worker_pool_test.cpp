@@ -47,5 +47,24 @@ TEST(WorkerPoolTest, TheStagedWorkerPrecedesOtherIdleOnes) {
   EXPECT_EQ(workers.find_idle_worker(), 0);
 }
 
+TEST(StallTest, LateBatchAfterAnOverdueOneContinuesTheStall) {
+  WorkerPool workers(1);
+  workers.update_config({});
+  BrainTime now{100s};
+  workers.mark_ready(now, 0);
+  const auto run_batch = [&](Duration duration) {
+    workers.start_batch(now, 0, 1, {RequestContext{}});
+    const bool is_stalled_early = workers.is_stalled(now + 50ms);
+    workers.finish_batch(now += duration, 0, BatchOutcome::kComputed);
+    return is_stalled_early;
+  };
+  for (int count = 0; count < 20; ++count) {
+    run_batch(20ms);
+  }
+  EXPECT_FALSE(run_batch(500ms));
+  EXPECT_TRUE(run_batch(60ms));
+  EXPECT_FALSE(run_batch(60ms));
+}
+
 }  // namespace
 }  // namespace fleetbrain
