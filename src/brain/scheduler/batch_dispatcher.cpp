@@ -274,6 +274,7 @@ void BatchDispatcher::start_batches(BrainTime now) {
     if (state_.queue.get_entries().empty()) {
       return;
     }
+    state_.planner.renew_aged_requests(now);
     if (const BrainTime start_time = state_.planner.get_batch_start_time(); now < start_time) {
       state_.dispatch_time = start_time;
       return;

@@ -36,6 +36,10 @@ constexpr double kNominalPostponedFraction = 0.4;
 // Of the coverage that two turnarounds leave. Two consecutive batches can wait, and both can
 // overrun.
 constexpr double kLateRequestFraction = 1.0 / 3;
+// Of the same coverage: the age at which a queued request is renewed.
+constexpr double kMaxAgeFraction = 0.25;
+// Of the batch interval, or of that coverage if it is less: how long a worker waits for a renewal.
+constexpr double kRenewalFraction = 0.05;
 
 }  // namespace
 
@@ -77,10 +81,10 @@ void RequestPlanner::update_plan(BrainTime now) {
       std::clamp(worker_count > 1 ? compute_load(batch_size_) : 0, kMinStaggerFraction, 1.0));
   likely_batch_time_ = cost_model.predict_likely_time(batch_size_ + 1) + kTimerSlack;
   late_batch_time_ = cost_model.predict_upper_time(batch_size_, kHoldDeviationCount);
-  const Duration spare_coverage =
+  spare_coverage_ =
       admission_.get_control().horizon - 2 * batch_time_ - admission_.get_mean_round_trip();
-  late_request_timeout_ = spare_coverage < batch_interval_
-                              ? scale_duration(std::max(spare_coverage, 0ns), kLateRequestFraction)
+  late_request_timeout_ = spare_coverage_ < batch_interval_
+                              ? scale_duration(std::max(spare_coverage_, 0ns), kLateRequestFraction)
                               : 0ns;
 
   Duration total_wait{};
@@ -245,6 +249,7 @@ void RequestPlanner::record_dispatch(BrainTime now, const RequestContext& reques
 
 void RequestPlanner::record_batch_start(BrainTime now) {
   staggered_start_time_ = now + stagger_time_;
+  renewal_deadline_.reset();
   // A batch long before the invited one does not replace it.
   if (is_inviting_ &&
       (now + batch_interval_ / 2 >= invited_batch_time_ || awaited_robots_.empty())) {
@@ -308,6 +313,29 @@ void RequestPlanner::fill_schedule(const RequestContext& request, const RobotSer
       workers_.get_cost_model().has_samples() ? predict_hold_time(robot).count() : 0);
 }
 
+void RequestPlanner::renew_aged_requests(BrainTime now) {
+  const Duration max_age = scale_duration(spare_coverage_, kMaxAgeFraction);
+  // No request has waited that long for a batch that starts on time.
+  if (batch_interval_ <= max_age || spare_coverage_ <= 0ns ||
+      queue_.get_entries().size() > get_size_limit() || renewal_deadline_) {
+    return;
+  }
+  const Duration timeout =
+      scale_duration(std::min(batch_interval_, spare_coverage_), kRenewalFraction);
+  for (const RobotService* robot : admission_.get_served_robots()) {
+    const RequestContext* queued = queue_.find_request(robot->key);
+    if (queued != nullptr && now - queued->arrival_time > std::max(max_age, timeout) &&
+        get_lead_time(*robot) < timeout && !admission_.get_rates().is_link_limited(*robot) &&
+        !workers_.blocks_request(*queued)) {
+      renewals_.push_back({robot->key, now});
+      if (std::ranges::count(awaited_robots_, robot->key) == 0) {
+        awaited_robots_.push_back(robot->key);
+      }
+      renewal_deadline_ = now + timeout;
+    }
+  }
+}
+
 void RequestPlanner::collect_candidates(BrainTime now) {
   candidates_.clear();
   for (RobotService* robot : admission_.get_served_robots()) {
@@ -328,7 +356,8 @@ void RequestPlanner::collect_candidates(BrainTime now) {
 
 const std::vector<RequestPlanner::Invitation>& RequestPlanner::invite_robots(BrainTime now) {
   invitations_.clear();
-  if (now < next_invitation_time_) {
+  invitations_.swap(renewals_);
+  if (now < next_invitation_time_ || !invitations_.empty()) {
     return invitations_;
   }
   next_invitation_time_ = now + batch_interval_ / 2;
@@ -387,6 +416,9 @@ const std::vector<RequestPlanner::Invitation>& RequestPlanner::invite_robots(Bra
 
 BrainTime RequestPlanner::get_batch_start_time() const {
   const RequestQueue::Entries& entries = queue_.get_entries();
+  if (renewal_deadline_ && !awaited_robots_.empty()) {
+    return *renewal_deadline_;
+  }
   const BrainTime idle_time = workers_.get_finish_time();
   // For a robot without coverage, all of the wait is fallback.
   const auto can_wait = [&](const auto& entry) {

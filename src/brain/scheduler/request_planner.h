@@ -40,6 +40,10 @@ class RequestPlanner {
 
   // Chooses the robots of the next batch, unless they are chosen. Valid until the next call.
   const std::vector<Invitation>& invite_robots(BrainTime now);
+  // Call it while a worker is idle. A request that has aged in the queue gets a chunk that may
+  // expire before the next one. If a round trip costs little, its robot is invited, and the worker
+  // waits.
+  void renew_aged_requests(BrainTime now);
   // A batch outlasts the period of working robots only if the demand needs its size.
   [[nodiscard]] std::size_t get_size_limit() const {
     return std::min(size_limit_, workers_.get_max_batch_size());
@@ -48,7 +52,9 @@ class RequestPlanner {
   [[nodiscard]] std::size_t choose_batch_size(BrainTime now) const;
   // Until this time, an idle worker waits for more requests.
   [[nodiscard]] BrainTime get_batch_start_time() const;
-  [[nodiscard]] BrainTime get_next_deadline() const { return next_invitation_time_; }
+  [[nodiscard]] BrainTime get_next_deadline() const {
+    return renewals_.empty() ? next_invitation_time_ : renewals_.front().origin_time;
+  }
 
   // The brain's part of a periodic request's start delay, without jitter or a backlog.
   [[nodiscard]] Duration get_planned_hold_time() const { return planned_hold_time_; }
@@ -95,11 +101,14 @@ class RequestPlanner {
   Duration planned_hold_time_{};
   Duration newcomer_hold_time_{};
   Duration late_request_timeout_{};
+  Duration spare_coverage_{};  // What two turnarounds leave of the horizon.
 
   std::vector<RobotService*> candidates_;
   std::vector<Invitation> invitations_;
+  std::vector<Invitation> renewals_;  // For the next invite_robots.
   std::vector<RobotKey> awaited_robots_;
   BrainTime invited_batch_time_ = BrainTime::min();
+  std::optional<BrainTime> renewal_deadline_;  // Until the next batch starts.
   BrainTime backlog_end_time_;  // By this time, every robot that is due has been invited.
   BrainTime staggered_start_time_ = BrainTime::min();
   BrainTime next_invitation_time_ = BrainTime::max();

@@ -79,5 +79,25 @@ TEST_P(SaturatedDemandTest, CoversEveryRobot) {
 
 INSTANTIATE_TEST_SUITE_P(RobotCounts, SaturatedDemandTest, testing::Range(36, 51));
 
+TEST(RenewalTest, RequestThatHasAgedForABatchIsReplacedBeforeItRuns) {
+  BrainHarness brain;
+  brain.batch_base = 1300ms;
+  brain.update_config({.horizon = 4s}, /*max_batch=*/8);
+  brain.start_robots(2);
+  brain.run_for(20s);
+  for (const std::size_t count = brain.batch_sizes.size(); brain.batch_sizes.size() == count;) {
+    brain.run_for(1ms);
+  }
+  brain.run_for(10ms);
+  brain.reset_counts();
+  BrainHarness::Robot& robot = brain.robots[0];
+  brain.send_message(robot, brain.make_request(robot));
+  robot.invited_time = BrainTime::max();
+  robot.next_request_time = brain.now + 3s;
+  brain.run_for(2700ms);
+  EXPECT_EQ(robot.chunk_count, 2);
+  EXPECT_LT(robot.max_hold_time, 1500ms);
+}
+
 }  // namespace
 }  // namespace fleetbrain
