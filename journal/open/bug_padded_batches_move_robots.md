@@ -11,5 +11,15 @@
   | Seed 222, with 8 seeds | 0.70; all over the limit | 0.85; all | 0.92; all |
 
   The second column also has the other changes since that commit. The third was not kept.
-- **A rule that should fix it:** report the time of a batch of one, which every brain measures, and let placement compare that where the reported capacity is not proven.
-- **Test:** `benchmarks/workload_sweep/run.py --seeds 213`.
+- **Fixed for seed 213:** a brain that has not run its largest size reports the time of a batch of one. If that is within a tenth of the median, placement uses the median capacity of such brains.
+  With three other seeds it has 0.02-0.15 changes for each arm, against 0.25-0.54. `mixed_brains` keeps 4.64-4.72 Hz. Three other forms failed:
+
+  | Rule | Result |
+  |---|---|
+  | The median capacity of all brains | `mixed_brains` fell to 4.1-4.3 Hz, because the two medians came from different halves of the pool |
+  | A capacity inversely proportional to the call time | 4.4-4.5 Hz |
+  | That, only below half of the proven capacity | Seed 213 had 0.5-1.1 changes, because the capacity jumped between two values |
+
+- **Open for seed 222:** 0.75-1.07, against 0.25 with linear batch times. Probably the brains that have run the largest size report more than the median of those that have not.
+  Taking the median of only those was rejected without being built: the first brain to run that size is often a throttled one.
+- **Test:** `benchmarks/workload_sweep/run.py --seeds 222`.

@@ -36,7 +36,7 @@ The named scenarios are expected failures in `tests/sim/virtual/regressions/`.
 
 | Promise | Seeds or scenario | Cause | Attempt, or a rule that should fix it |
 |---|---|---|---|
-| P8 | `move_before_failure_is_known_609572`, `trial_on_two_owners_603163`, 900002759, 900004978 | The robot changes owner before its input's result is known | Not ported: in commit 1cf4112 the robot counts its input's failures across owners, which changes the protocol |
+| P8 | `move_before_failure_is_known_609572`, 900002759, 900004978 | The robot changes owner before its input's result is known | Not ported: in commit 1cf4112 the robot counts its input's failures across owners, which changes the protocol |
 | P8 | 900000429, 900002413, 900002494, 900007239 | A slow input's first quarantine lasts one period, and a kill or a pause then hides the next trial's result | [An excused trial no longer passes](../bugs/0.4.0/bug_long_batch_passes_trial.md); 900007239 still fails. A full first quarantine held healthy arms in 1cf4112 |
 | P8 | `copy_ends_before_restart_600010053` | Two running copies of the owner get the same requests, and each fails two batches. It happens on 2 of seeds 1-30, before and after the change of timing that made it happen on the file's own seed | None tried: neither copy knows of the other |
 | P8 | 900002703, 900003967 | Several workers run inputs of one robot at once | None tried |

@@ -47,6 +47,8 @@ struct BrainStatus {
   std::size_t shed_robot_count = 0;
   std::size_t held_robot_count = 0;         // Of idle_robot_count.
   std::size_t quarantined_robot_count = 0;  // By this brain. They are not in robot_count.
+  std::size_t task_robot_count = 0;         // See LoadReport.
+  Duration call_time{};                     // See LoadReport.
   double capacity_hz = 0;
   double capacity_error = 0;      // Relative standard error of capacity_hz.
   double proven_capacity_hz = 0;  // See LoadReport.

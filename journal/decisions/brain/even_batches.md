@@ -83,3 +83,6 @@ With 80 + 4b ms, `max_batch = 16` and `min_rate_hz = 10`, nine arms run at 8.0-8
 Only four or five arms then fit, and the fallback was 175,000-311,000 ppm (two seeds). In a later run, 3 of the seeds 1-6 violated P4. The definition of P4 counts the capacity
 at `max_batch`, by which this brain is 81% loaded, so it requires that all nine are served. **A floor and that definition exclude each other,** and the floor was not kept.
 It changed nothing in six scenarios with slow or large batches, and failed no further seed of the fuzzer's 1-1,500.
+
+Where all robots fit at the minimum rate, it is a floor without that rule: `CoverageTest.MinRateIsAFloorWheneverAllRobotsFitAtIt` passed on the unchanged planner.
+For held arms the ledger could withhold tasks in place of shedding. That was not built: it would halve the picks of a policy whose fixed cost is just under the default minimum's period.

@@ -67,6 +67,25 @@ Each is listed under its first cause. No rule was changed.
 The first two kinds are what commit 1cf4112a's tracker on the robot was for. It had 460 lines, and fields in every reply. So a rate under 1 in 10,000 and fewer lines
 than release 0.4.0 were not reached together, or singly.
 
+### Announcing a trial
+
+The robot already returns the newest reply's state, so a brain can use it as a write-ahead log, with every released SDK. A reply announces a trial with a token, and the trial
+needs a request that returns it. So no trial runs for a robot that is cut off, or on a request that waited while the owner was stalled. An owner that gets a token after a failover, or after its own restart, counts a
+lost trial. The next slow trial then gets the full quarantine, and has a provisional one as soon as it is late. The token replaces the one for copies of a brain.
+Only a robot that arrives with coverage, and without a token, gets its trial at once: a round trip would cost the robots of a hung brain their coverage.
+
+A private variant gave each of the seeds 1-5,000 with at most 12 robots one raising, slow, crashing or hanging input for 10 s. The first 30 traces guided the work.
+
+| Rules | Seeds that break P8 | P4 |
+|---|---|---|
+| Before | 43 | 7 |
+| Tokens, and two lost trials quarantine the robot. Not kept: that stopped two healthy arms on bad Wi-Fi for 8 s, because an announced trial need not have run | 26 | 4 |
+| Tokens, the provisional quarantine, a token for robots without coverage, and a trial after a late batch that a pause interrupted | 21 | 4 |
+
+The last row lacked the first quarantine of one period, which was then restored. **The rate halved, and the target is still missed. The code grew** from 636 to 664 lines.
+What remains is mostly before any trial, where no token helps: a first failure on each of two owners or copies (`move_before_failure_is_known`, seed 4454), or restarts before the robot has heard of a failure.
+The rest are provisional quarantines that are shorter than eight whole hangs, and trials for another task during a quarantine, whose bits leave no room for a token.
+
 ## Corrupt workers
 
 `OutputMonitor` uses the validation that `PlanChain` already runs on each chunk, so it costs nothing for a valid one.
@@ -77,5 +96,5 @@ than release 0.4.0 were not reached together, or singly.
 | What is evidence? | Invalid chunks for three robots or tasks that had coverage, and then for a known good input | Counting alone: a wave of bad tasks would stop healthy brains. Robots without coverage: wrong units in the whole fleet would look like corruption |
 | When does it end? | With a valid chunk for that input, or after a minute, which doubles | Only with a valid chunk: a policy with memory can reject a replayed input for good |
 
-Limits: the worker is not restarted. A model that is corrupt from its start is ready until three arms have met it, and is not found at all if it
-skips the model for idle robots and has never computed a task. No scenario fault corrupts a worker, so the fuzzer does not cover this.
+Limits: the worker is not restarted. A Python worker returns its example's chunk with the warm-up, and the brain applies the same validation.
+An openpi server's blank input may have any actions, so its model is ready until three arms have met it. A policy that skips its model for idle robots needs `example_task`. No scenario fault corrupts a worker, so the fuzzer does not cover this.

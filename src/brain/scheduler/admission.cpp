@@ -80,6 +80,7 @@ void Admission::record_request(BrainTime now, const RobotDemand& demand, RobotSe
     robot.timing = {};
     robot.layout.is_excluded = false;
     reservation_end_times_.erase(robot.key);
+    absent_task_times_.erase(robot.key);
   }
   if (is_served(&robot)) {
     return;
@@ -108,6 +109,12 @@ Duration Admission::schedule_retry(BrainTime now, const DriverLimits& limits,
 void Admission::record_speed_change(BrainTime now) {
   eviction_load_ = get_load();
   eviction_end_time_ = now + control_.horizon;
+}
+
+std::size_t Admission::count_task_robots() const {
+  return absent_task_times_.size() +
+         std::ranges::count(robots_, ShedRank::kTask,
+                            [](const RobotService* robot) { return robot->demand.shed_rank; });
 }
 
 bool Admission::is_evicting(BrainTime now) const {
@@ -192,9 +199,14 @@ void Admission::remove_absent_robots(BrainTime now, Duration shed_retry_time) {
         robot->last_request_time >= robot->departure_time) {
       return false;
     }
+    if (robot->demand.shed_rank == ShedRank::kTask) {
+      absent_task_times_[robot->key] = robot->last_request_time;
+    }
     robot->state = ServiceState::kAbsent;
     return true;
   });
+  std::erase_if(absent_task_times_,
+                [&](const auto& entry) { return now > entry.second + control_.horizon; });
 }
 
 void Admission::update_min_rates(const WorkerPool& workers, Duration hold_time) {

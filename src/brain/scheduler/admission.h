@@ -32,6 +32,9 @@ class Admission {
   // A reply has asked the robot to move. Its demand counts again with a request after its move
   // time.
   void record_eviction(BrainTime now, RobotService& robot) const;
+  // For the ledger's limit of tasks. It includes an absent robot for a horizon after its request,
+  // because an evicted one may find no standby, and a late one may only await its chunk.
+  [[nodiscard]] std::size_t count_task_robots() const;
   // Recomputes the rates and the shed subset.  `hold_time` is the
   // brain's part of a start delay.
   void update_plan(BrainTime now, const WorkerPool& workers, Duration hold_time);
@@ -99,6 +102,7 @@ class Admission {
   double served_min_demand_hz_ = 0;  // Of the served robots at min_rates_.
   // Its parts by ShedRank, as of the newest plan. Empty unless the driver can be the limit.
   std::vector<double> rank_demands_hz_;
+  std::map<RobotKey, BrainTime> absent_task_times_;  // See count_task_robots.
   std::vector<RobotService*> robots_;
   std::vector<RobotService*> served_robots_;
   std::optional<BrainTime> overload_time_;  // Since when robots_ do not fit at min_rates_.

@@ -312,6 +312,18 @@ Duration BatchDispatcher::predict_safe_batch_time(std::size_t size) const {
               : state_.admission.get_control().horizon / 2);
 }
 
+bool BatchDispatcher::confirm_trial(BrainTime now, const RequestContext& request) {
+  // The request may have waited since before its robot's quarantine.
+  if (replies_.refuse_if_quarantined(now, request)) {
+    return false;
+  }
+  const TrialPermission permission = state_.isolation.get_trial_permission(now, request);
+  if (permission == TrialPermission::kMissing) {
+    replies_.send_go_local(now, request, proto::GoLocal::REASON_DEADLINE);
+  }
+  return permission == TrialPermission::kGranted;
+}
+
 void BatchDispatcher::start_batch(BrainTime now, std::size_t worker_index, bool is_trial) {
   const CostModel& cost_model = state_.workers.get_cost_model();
   const std::size_t size = batch_robots_.size();
@@ -330,17 +342,7 @@ void BatchDispatcher::start_batch(BrainTime now, std::size_t worker_index, bool 
         state_.queue.take_request(key);
     PolicyInput input = std::move(queued_input);
     RobotEntry* robot = state_.robots.find_robot(key);
-    // The request may have waited since before its robot's quarantine.
-    if (robot == nullptr || (is_trial && replies_.refuse_if_quarantined(now, context))) {
-      continue;
-    }
-    if (const TrialPermission permission = is_trial
-                                               ? state_.isolation.get_trial_permission(now, context)
-                                               : TrialPermission::kGranted;
-        permission != TrialPermission::kGranted) {
-      if (permission == TrialPermission::kMissing) {
-        replies_.send_go_local(now, context, proto::GoLocal::REASON_DEADLINE);
-      }
+    if (robot == nullptr || (is_trial && !confirm_trial(now, context))) {
       continue;
     }
     if (const std::lock_guard lock(robot->plan_mutex);

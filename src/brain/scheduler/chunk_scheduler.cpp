@@ -140,6 +140,8 @@ BrainStatus ChunkScheduler::get_status(BrainTime now) const {
       .starting_worker_count = state_.workers.count_workers(WorkerState::kStarting),
       .robot_count = robot_count,
       .quarantined_robot_count = state_.isolation.count_quarantines(now),
+      .task_robot_count = admission.count_task_robots(),
+      .call_time = state_.workers.get_comparable_call_time(now),
       .capacity_hz = state_.workers.compute_nominal_capacity_hz(now),
       .capacity_error = state_.workers.get_cost_model().compute_relative_error(
           state_.workers.get_max_batch_size()),

@@ -384,6 +384,14 @@ double WorkerPool::compute_proven_capacity_hz(BrainTime now) const {
                                                         cost_model_.compute_proven_throughput_hz());
 }
 
+Duration WorkerPool::get_comparable_call_time(BrainTime now) const {
+  const bool is_extrapolated =
+      cost_model_.is_measured(1) && !cost_model_.is_measured(max_batch_size_);
+  const bool has_other_limit = slot_count_ || count_usable_workers(now) < workers_.size() ||
+                               compute_capacity_hz(now) >= driver_limits_.capacity_hz;
+  return is_extrapolated && !has_other_limit ? cost_model_.predict_time(1) : 0ns;
+}
+
 BrainTime WorkerPool::predict_free_time(BrainTime now, double deviation_count) const {
   BrainTime free_time = BrainTime::max();
   for (const Worker& worker : workers_) {

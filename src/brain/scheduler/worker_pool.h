@@ -113,6 +113,9 @@ class WorkerPool {
   [[nodiscard]] double compute_nominal_capacity_hz(BrainTime now) const;
   // The part of the nominal capacity that needs no batch larger than those that have run.
   [[nodiscard]] double compute_proven_capacity_hz(BrainTime now) const;
+  // The time of a batch of one, if that says more about the capacity than the extrapolation to the
+  // largest size does; otherwise 0.
+  [[nodiscard]] Duration get_comparable_call_time(BrainTime now) const;
   // The most efficient size whose batch takes at most `max_time`, or 1.
   [[nodiscard]] std::size_t find_batch_size(Duration max_time) const;
   // The batch size, up to policy.max_batch, at which the most robots keep their coverage.

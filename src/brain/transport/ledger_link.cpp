@@ -127,9 +127,7 @@ proto::LoadReport LedgerLink::count_robots(BrainTime now, const BrainStatus& sta
     site.present = {};
   }
   const RequestRates demand_rates{nominal_rate_hz_, status.min_idle_rate_hz};
-  std::uint32_t task_robot_count = 0;
   for (const RobotService* robot : robots) {
-    task_robot_count += robot->demand.shed_rank == ShedRank::kTask ? 1 : 0;
     if (const auto site = sites_.find(robot->site_id); site != sites_.end()) {
       ++site->second.present.robot_count;
       site->second.present.demand_hz += demand_rates.get_demand_hz(*robot);
@@ -153,7 +151,8 @@ proto::LoadReport LedgerLink::count_robots(BrainTime now, const BrainStatus& sta
   report.set_stall_fraction(static_cast<float>(status.stall_fraction));
   report.set_robot_count(static_cast<std::uint32_t>(status.robot_count));
   report.set_active_robot_count(static_cast<std::uint32_t>(status.active_robot_count));
-  report.set_task_robot_count(task_robot_count);
+  report.set_task_robot_count(static_cast<std::uint32_t>(status.task_robot_count));
+  report.set_call_time_us(static_cast<std::uint32_t>(status.call_time / 1us));
   report.set_shed_robot_count(static_cast<std::uint32_t>(status.shed_robot_count));
   report.set_held_robot_count(static_cast<std::uint32_t>(status.held_robot_count));
   report.set_required_horizon_ms(static_cast<std::uint32_t>(status.required_horizon / 1ms));

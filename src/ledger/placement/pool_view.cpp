@@ -21,6 +21,8 @@ constexpr Duration kDemandTimeConstant = 5s;
 // A capacity within this fraction plus three standard errors of the median counts as the median, so
 // that the measurement noise of equal machines moves no robot.
 constexpr double kCapacityTolerance = 0.04;
+// The same for the time of a batch of one.
+constexpr double kCallTimeTolerance = 0.1;
 // Held robots have no demand. A site counts as if at least this fraction of its robots worked, so
 // that they are spread over the brains before their tasks arrive.
 constexpr double kMinWorkingFraction = 0.02;
@@ -30,6 +32,15 @@ constexpr Duration kShortageMemory = 5s;
 constexpr double kMaxMinRateLoad = 0.9;
 // The least capacity of a stalling brain, in robots. Its last robot then exceeds any hysteresis.
 constexpr double kMinCapacityRobotCount = 1.0 / 16;
+
+bool has_call_time(const BrainView& brain, double call_time_us) {
+  return brain.report &&
+         std::abs(std::log(brain.report->call_time_us() / call_time_us)) < kCallTimeTolerance;
+}
+
+double get_worker_capacity_hz(const BrainView& brain) {
+  return static_cast<double>(brain.report->capacity_hz()) / brain.worker_count;
+}
 
 double filter_capacity(const BrainView& brain, double median_worker_capacity_hz) {
   const double typical_hz = median_worker_capacity_hz * brain.worker_count;
@@ -197,18 +208,19 @@ BrainHealth PoolView::get_health(BrainTime now, const BrainView& brain) {
              : BrainHealth::kHealthy;
 }
 
-double PoolView::compute_median_worker_capacity(BrainTime now) const {
-  std::vector<double> capacities;
+std::optional<double> PoolView::compute_median(
+    BrainTime now, const std::function<double(const BrainView&)>& get_value) const {
+  std::vector<double> values;
   for (const BrainView& brain : brains_) {
-    if (brain.report && brain.report->capacity_hz() > 0 && !is_lost(now, brain)) {
-      capacities.push_back(static_cast<double>(brain.report->capacity_hz()) / brain.worker_count);
+    if (brain.report && get_value(brain) > 0 && !is_lost(now, brain)) {
+      values.push_back(get_value(brain));
     }
   }
-  if (capacities.empty()) {
-    return 100 * rate_hz_;  // Until a brain has measured its capacity, only ratios matter.
+  if (values.empty()) {
+    return std::nullopt;
   }
-  const auto median = capacities.begin() + std::ssize(capacities) / 2;
-  std::ranges::nth_element(capacities, median);
+  const auto median = values.begin() + std::ssize(values) / 2;
+  std::ranges::nth_element(values, median);
   return *median;
 }
 
@@ -228,7 +240,11 @@ void PoolView::update_robot_demand(BrainTime now) {
 }
 
 void PoolView::refresh_brain(BrainTime now, BrainView& brain) const {
-  brain.capacity_hz = brain.full_capacity_hz = filter_capacity(brain, median_worker_capacity_hz_);
+  // An extrapolation misses the steps of padded batch times, and differs between equal machines.
+  brain.capacity_hz = brain.full_capacity_hz =
+      has_call_time(brain, median_call_time_us_) && peer_worker_capacity_hz_ > 0
+          ? peer_worker_capacity_hz_ * brain.worker_count
+          : filter_capacity(brain, median_worker_capacity_hz_);
   if (brain.is_stalling) {
     brain.capacity_hz =
         std::max(stalling_usage_ * brain.full_capacity_hz,
@@ -250,7 +266,15 @@ void PoolView::refresh_loads(BrainTime now) {
   next_refresh_time_ = now + kRefreshInterval;
   erase_departed_brains(now);
   update_robot_demand(now);
-  median_worker_capacity_hz_ = compute_median_worker_capacity(now);
+  // Until a brain has measured its capacity, only ratios matter.
+  median_worker_capacity_hz_ = compute_median(now, get_worker_capacity_hz).value_or(100 * rate_hz_);
+  median_call_time_us_ = compute_median(now, [](const BrainView& brain) {
+                           return static_cast<double>(brain.report->call_time_us());
+                         }).value_or(1);
+  peer_worker_capacity_hz_ =
+      compute_median(now, [&](const BrainView& brain) {
+        return has_call_time(brain, median_call_time_us_) ? get_worker_capacity_hz(brain) : 0;
+      }).value_or(0);
   for (BrainView& brain : brains_) {
     refresh_brain(now, brain);
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <vector>
@@ -57,7 +58,9 @@ class PoolView {
   [[nodiscard]] static bool is_report_overdue(BrainTime now, const BrainView& brain);
 
  private:
-  [[nodiscard]] double compute_median_worker_capacity(BrainTime now) const;
+  // Of the positive values of the brains that report.
+  [[nodiscard]] std::optional<double> compute_median(
+      BrainTime now, const std::function<double(const BrainView&)>& get_value) const;
   void refresh_brain(BrainTime now, BrainView& brain) const;
   void update_robot_demand(BrainTime now);
   // Copies the brain's entry in the directory, or its absence.
@@ -81,6 +84,8 @@ class PoolView {
   std::vector<std::size_t> subset_;
   double rate_hz_ = 0;
   double median_worker_capacity_hz_ = 0;
+  double median_call_time_us_ = 1;
+  double peer_worker_capacity_hz_ = 0;  // The median of the brains with about that call time.
   double robot_demand_hz_ = 0;
   double min_robot_demand_hz_ = 0;
   double demand_sample_weight_ = 0;  // The decayed number of robots in robot_demand_hz_.

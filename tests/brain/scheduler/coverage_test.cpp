@@ -225,6 +225,34 @@ TEST_F(CoverageTest, ProvenCapacityIsThatOfTheBatchSizesThatHaveRun) {
   EXPECT_GT(core->get_status(now).capacity_hz, 100);
 }
 
+TEST_F(CoverageTest, SilentRobotKeepsItsTaskSlotForAHorizon) {
+  start_robots(1);
+  robots[0].has_task = true;
+  run_for(1s);
+  robots[0].is_running = false;
+  run_for(550ms);
+  EXPECT_EQ(core->get_status(now).robot_count, 0);
+  EXPECT_EQ(core->get_status(now).task_robot_count, 1);
+  send_message(robots[0], make_request(robots[0]));
+  EXPECT_EQ(core->get_status(now).task_robot_count, 1);
+  run_for(1s);
+  EXPECT_EQ(core->get_status(now).task_robot_count, 0);
+}
+
+TEST_F(CoverageTest, MinRateIsAFloorWheneverAllRobotsFitAtIt) {
+  batch_base = 80ms;
+  per_robot = 4ms;
+  update_config({.rate_hz = 20, .min_rate_hz = 8}, /*max_batch=*/32);
+  // A batch of 10 takes 120 ms of the period's 125, and one of max_batch 208 ms.
+  for (int count = 1; count <= 9; ++count) {
+    start_robots(1);
+    run_for(5s);
+    reset_counts();
+    run_for(10s);
+    EXPECT_GE(std::ranges::min_element(robots, {}, &Robot::chunk_count)->chunk_count, 80) << count;
+  }
+}
+
 class CoverageKnownIssueTest : public CoverageTest {};
 
 // See journal/bugs/0.4.0/bug_drain_stops_slow_policy_arm.md.

@@ -60,6 +60,7 @@ class PlacementTest : public testing::Test {
       proto::LoadReport report;
       report.set_brain_id(brain_id.value);
       report.set_capacity_hz(capacity_hz);
+      report.set_call_time_us(call_times_us[brain_id]);
       report.set_can_serve(true);
       report.set_min_rate_hz(5);
       report.set_keeps_caches(keeps_caches);
@@ -121,6 +122,7 @@ class PlacementTest : public testing::Test {
   float robot_demand_hz = 10;
   std::map<BrainId, float> extra_demands_hz;  // Of this site's robots.
   std::map<BrainId, float> other_site_demands_hz;
+  std::map<BrainId, std::uint32_t> call_times_us;
   BrainTime now{100s};
   Placement placement{now, std::make_shared<ClusterConfig>(make_config(kBrainCount, 4, {400})),
                       SiteId{0}, 1};
@@ -219,6 +221,18 @@ TEST_F(PlacementTest, MovesRobotsInProportionToMeasuredCapacity) {
   capacities[BrainId{3}] = 220;
   run_for(10s);
   EXPECT_NEAR(count_robots(BrainId{3}), 19, 1);
+}
+
+TEST_F(PlacementTest, ExtrapolatedCapacityMovesRobotsOnlyIfTheCallTimeDiffers) {
+  for (const auto& [brain_id, capacity_hz] : capacities) {
+    call_times_us[brain_id] = 15'000;
+  }
+  capacities[BrainId{3}] = 110;
+  run_for(10s);
+  EXPECT_EQ(move_count, 0);
+  call_times_us[BrainId{3}] = 30'000;
+  run_for(10s);
+  EXPECT_NEAR(count_robots(BrainId{3}), 10, 1);
 }
 
 TEST_F(PlacementTest, BalancesDemandInsteadOfRobotCounts) {
