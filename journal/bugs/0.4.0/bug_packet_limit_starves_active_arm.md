@@ -14,4 +14,7 @@
 
 It depends on the host's speed, because the limit is measured time. Two replacements were tried: adding arms until a quarter are shed, and also
 delaying `recvmmsg` by 2 ns a byte. On a host with a load average of about 60, both passed on 0.3.0, and so did the unchanged case in its one run there.
-A brain that is often preempted probably leaves its limit for long enough to read a shed arm's request. Neither could be shown to be as strict, so the case is unchanged.
+A brain that is often preempted probably leaves its limit for long enough to read a shed arm's request. Neither could be shown to be as strict, so the case was left unchanged.
+
+The receive shards then raised the limit, and some runs shed only 0 to 3 of the 72 arms. The case now starts as before, and only where it would have ended in `ERROR` adds 24 arms, or halves
+the frames, up to four times. It passed 4 of 4 runs, two of them with 96 arms, and CI no longer accepts an `ERROR`. Larger frames were tried first, and exceed the limit of a message.

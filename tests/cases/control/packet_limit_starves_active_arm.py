@@ -15,7 +15,10 @@ from case_harness import IS_CONTROL, finish_case, require_condition
 from cluster_harness import SITE, Cluster, format_counts, run_ticks
 from fleetbrain.robot import ActivityMode
 
-ARM_COUNT = 72
+STEP_COUNT = 5
+ARMS_PER_STEP = 24
+MIN_ARM_COUNT = 72
+MAX_ARM_COUNT = MIN_ARM_COUNT + (STEP_COUNT - 1) * ARMS_PER_STEP
 cores = sorted(os.sched_getaffinity(0))
 require_condition(len(cores) >= 4, "the case needs 4 cores")
 cluster = Cluster(1)
@@ -34,22 +37,34 @@ cluster.start_brain(0, launcher=("taskset", "-c", cores[0]))
 cluster.start_brains()
 os.sched_setaffinity(0, cores[1:])
 cluster.run_command(
-    "robot", "enroll", SITE, f"0-{ARM_COUNT - 1}", "--output-directory", cluster.directory
+    "robot", "enroll", SITE, f"0-{MAX_ARM_COUNT - 1}", "--output-directory", cluster.directory
 )
-runtimes = [cluster.open_runtime(robot_id) for robot_id in range(ARM_COUNT)]
-for runtime in runtimes:
-    runtime.set_observation(
-        {
-            "scene": np.array([1, 0.3, 0.5, 0.5, 0, 0.6, 0, 0.8], np.float32),
-            "frame": np.zeros(16_000 if IS_CONTROL else 1_000_000, np.uint8),
-        },
-        {"frame": None},
-    )
-run_ticks(runtimes, 6)
-shed_ids = [robot_id for robot_id, fraction in enumerate(run_ticks(runtimes, 3)) if fraction == 1]
-require_condition(
-    4 <= len(shed_ids) <= ARM_COUNT - 10, f"{len(shed_ids)} of {ARM_COUNT} arms are shed"
-)
+# The limit is measured time, so the load that reaches it depends on the host's speed.
+runtimes = []
+arm_count = MIN_ARM_COUNT
+frame_bytes = 16_000 if IS_CONTROL else 1_000_000
+for _ in range(STEP_COUNT):
+    runtimes += [cluster.open_runtime(robot_id) for robot_id in range(len(runtimes), arm_count)]
+    for runtime in runtimes:
+        runtime.set_observation(
+            {
+                "scene": np.array([1, 0.3, 0.5, 0.5, 0, 0.6, 0, 0.8], np.float32),
+                "frame": np.zeros(frame_bytes, np.uint8),
+            },
+            {"frame": None},
+        )
+    run_ticks(runtimes, 6)
+    shed_ids = [index for index, fraction in enumerate(run_ticks(runtimes, 3)) if fraction == 1]
+    description = f"{len(shed_ids)} of {arm_count} arms with {frame_bytes} bytes are shed"
+    print(description)
+    if len(shed_ids) < 4:
+        arm_count += ARMS_PER_STEP
+    elif len(shed_ids) > arm_count - 10:
+        frame_bytes //= 2
+    else:
+        break
+else:
+    require_condition(False, description)
 
 robot_ids = shed_ids[:4]
 task_ids = [
