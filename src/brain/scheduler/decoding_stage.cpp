@@ -223,7 +223,11 @@ void DecodingStage::refuse_expired_requests(BrainTime now) {
 
 void DecodingStage::handle_queue_change(BrainTime now) {
   start_jobs(now);
-  if (std::exchange(has_prediction_, state_.queue.get_decoded_bytes() > 0) || has_prediction_) {
+  // Behind the decoders' limit the workers have time to spare, and a wasted copy lowers that limit.
+  const bool should_predict =
+      state_.queue.get_decoded_bytes() > 0 &&
+      state_.workers.compute_capacity_hz(now) < state_.workers.get_driver_limits().capacity_hz;
+  if (std::exchange(has_prediction_, should_predict) || should_predict) {
     predict_batches();
   }
 }
@@ -231,7 +235,7 @@ void DecodingStage::handle_queue_change(BrainTime now) {
 // Assumes that each worker takes the first requests of one layout as soon as it is free.
 void DecodingStage::predict_batches() {
   const RequestQueue::Entries& entries = state_.queue.get_entries();
-  auto next = entries.begin();
+  auto next = has_prediction_ ? entries.begin() : entries.end();
   const std::vector<std::size_t> worker_indices = state_.workers.sort_workers_by_free_time();
   state_.workers.set_staged_worker(has_prediction_ ? std::optional(worker_indices.front())
                                                    : std::nullopt);

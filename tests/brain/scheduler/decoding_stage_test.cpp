@@ -243,6 +243,17 @@ TEST_F(DecodingStageTest, RobotsThatAreAllSlowUseEveryDecoder) {
   EXPECT_GT(job_count, 6 * 25);
 }
 
+TEST_F(DecodingStageTest, PredictsNoBatchWhileTheDecodersAreTheLimit) {
+  start_decoders(1);
+  start_camera_robots(40);
+  run_with_decoders(2s);
+  predicted_count = 0;
+  computed_robot_ids.clear();
+  run_with_decoders(1s);
+  EXPECT_GT(computed_robot_ids.size(), 150);
+  EXPECT_EQ(predicted_count, 0);
+}
+
 TEST_F(DecodingStageTest, PredictsTheNextBatch) {
   start_decoders(8);
   start_camera_robots(40);
