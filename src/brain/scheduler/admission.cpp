@@ -55,10 +55,11 @@ bool Admission::can_admit(BrainTime now, const RobotService& robot, bool is_new,
   // A driver drops an excess, and robots without a reply send more. So a robot displaces only those
   // of lower ranks. Free capacity goes to the next request, not to a robot that may have left.
   if (is_driver_loaded()) {
-    return !robot.layout.is_excluded &&
-           min_demand_hz <= std::accumulate(rank_demands_hz_.begin(),
-                                            rank_demands_hz_.begin() + static_cast<int>(rank),
-                                            compute_budget_hz(kTargetUtilization));
+    const double limit_hz =
+        std::accumulate(rank_demands_hz_.begin(), rank_demands_hz_.begin() + static_cast<int>(rank),
+                        compute_budget_hz(kTargetUtilization));
+    // As in SheddingPlan, one robot is served whatever the limit is.
+    return !robot.layout.is_excluded && (min_demand_hz <= limit_hz || served_min_demand_hz_ == 0);
   }
   // A robot that becomes active is served above the limit; update_plan sheds idle ones for it.
   return rank > previous_rank || (is_new && degradation_ < proto::DEGRADATION_SHEDDING &&
@@ -290,6 +291,12 @@ void Admission::update_shedding(BrainTime now) {
     return;
   }
   const bool can_readmit_all = min_demand_hz <= compute_budget_hz(kTargetUtilization);
+  // can_admit readmits robots then, and only idle ones are exchanged between sites. In a large
+  // fleet a SheddingPlan would stop the core for milliseconds.
+  if (is_driver_loaded() && !can_readmit_all && served_min_demand_hz_ <= shed_limit_hz &&
+      rank_demands_hz_.front() == 0) {
+    return;
+  }
   SheddingPlan plan(now, candidates, min_rates_);
   if (can_readmit_all || !is_driver_loaded()) {
     plan.readmit_robots(can_readmit_all ? shed_limit_hz : compute_budget_hz(kReadmitUtilization));

@@ -121,6 +121,16 @@ TEST_F(OverloadTest, RobotWithATaskDisplacesOneWithoutAtTheDriverLimit) {
   EXPECT_GE(robots.back().chunk_count, 4);
 }
 
+TEST_F(OverloadTest, ServesOneRobotIfNoneFitsTheDriverLimit) {
+  core->set_driver_limits({.capacity_hz = 4, .spare_hz = 200});
+  start_robots(2);
+  measure_steady_state(1s);
+  ASSERT_EQ(count_served_robots(SiteId{0}), 1);
+  robots[robots[0].chunk_count > 0 ? 0 : 1].is_running = false;
+  measure_steady_state(1s);
+  EXPECT_EQ(count_served_robots(SiteId{0}), 1);
+}
+
 TEST_F(OverloadTest, LowersRateEvenlyAndRestoresIt) {
   start_robots(50);
   measure_steady_state(5s);
