@@ -1,14 +1,12 @@
 #include "server/decoding_pool.h"
 
 #include <pthread.h>
-#include <sys/resource.h>
-#include <sys/syscall.h>
-#include <unistd.h>
 
 #include <algorithm>
 
 #include "server/required_thread.h"
 #include "server/simulated_decoding.h"
+#include "support/common/process.h"
 
 namespace fleetbrain {
 namespace {
@@ -25,26 +23,8 @@ constexpr std::size_t kMemoryBytesPerDecoder = 256 << 20;
 constexpr std::size_t kMinDecoderCount = 2;
 // They exceed the rate that one brain's receive path allows.
 constexpr std::size_t kMaxDecoderCount = 64;
-// It exceeds the default time slice of Linux, which is at most 3 ms.
+// It exceeds the default time slice of Linux, so a worker that wakes preempts a decoder.
 constexpr Duration kDecoderTimeSlice = 20ms;
-
-// The calling thread keeps its share of the CPU. With SCHED_BATCH it preempts no thread when it
-// wakes, such as one that holds the core's mutex. From Linux 6.12 on, its long time slice lets a
-// waking worker preempt it; earlier kernels ignore that field.
-void lower_wakeup_priority() {
-  // The kernel's sched_attr, whose header conflicts with glibc's.
-  const struct {
-    std::uint32_t size = sizeof(*this);
-    std::uint32_t policy = SCHED_BATCH;
-    std::uint64_t flags = 0;
-    std::int32_t nice = getpriority(PRIO_PROCESS, 0);
-    std::uint32_t priority = 0;
-    std::uint64_t runtime_ns = kDecoderTimeSlice.count();
-    std::uint64_t deadline_ns = 0;
-    std::uint64_t period_ns = 0;
-  } attributes;
-  syscall(SYS_sched_setattr, 0, &attributes, 0);
-}
 
 }  // namespace
 
@@ -96,7 +76,10 @@ Result<SharedTensors> DecodingPool::run_job(DecodingJob job, VideoDecoder& video
 
 void DecodingPool::run_decoder(const std::stop_token& stop_token, std::size_t decoder_index) {
   pthread_setname_np(pthread_self(), "decoder");
-  lower_wakeup_priority();
+  // It then preempts no thread when it wakes, such as one that holds the core's mutex.
+  const sched_param parameters{};
+  pthread_setschedparam(pthread_self(), SCHED_BATCH, &parameters);
+  set_time_slice(kDecoderTimeSlice);
   Decoder& decoder = decoders_[decoder_index];
   VideoDecoder video_decoder;
   while (true) {

@@ -3,8 +3,10 @@
 import json
 import mmap
 import os
+import select
 import socket
 import struct
+import time
 import weakref
 from collections.abc import Sequence
 from typing import Any
@@ -21,6 +23,9 @@ PREFIX = struct.Struct("<III")
 DESCRIPTOR = struct.Struct("i")
 CONTROL_SIZE = socket.CMSG_SPACE(DESCRIPTOR.size)
 JSON_DECODER = json.JSONDecoder()
+# A sleeping CPU needs about 0.1 ms to wake, so a busy worker first polls for its next batch.
+MAX_POLL_S = 0.0005
+MAX_POLL_SHARE = 0.025  # Of the previous batch's time.
 
 Buffer = NDArray[np.uint8]
 
@@ -37,6 +42,24 @@ class Connection:
         self.mappings: dict[int, mmap.mmap] = {}
         # Each array in a buffer refers to its owner, which therefore lives as long as any of them.
         self.owners: dict[int, weakref.ref[Buffer]] = {}
+        self.poller = select.poll()
+        self.poller.register(stream, select.POLLIN)
+        self.request_time = time.monotonic()
+        self.is_busy = False  # The newest request followed a reply almost at once.
+
+    def receive_prefix(self) -> tuple[bytes, list[tuple[int, int, bytes]]]:
+        """Returns the first bytes of a request, and its control messages."""
+        start_time = time.monotonic()
+        if self.is_busy:
+            end_time = start_time + min(MAX_POLL_SHARE * (start_time - self.request_time),
+                                        MAX_POLL_S)
+            while not self.poller.poll(0) and time.monotonic() < end_time:
+                pass
+        prefix, controls, _, _ = self.stream.recvmsg(PREFIX.size, CONTROL_SIZE,
+                                                     socket.MSG_CMSG_CLOEXEC)
+        self.request_time = time.monotonic()
+        self.is_busy = self.request_time - start_time < 4 * MAX_POLL_S
+        return prefix, controls
 
     def receive_bytes(self, size: int) -> bytearray:
         buffer = bytearray(size)
@@ -49,8 +72,7 @@ class Connection:
         return buffer
 
     def receive_request(self) -> tuple[dict[str, Any], bytearray]:
-        prefix, controls, _, _ = self.stream.recvmsg(PREFIX.size, CONTROL_SIZE,
-                                                     socket.MSG_CMSG_CLOEXEC)
+        prefix, controls = self.receive_prefix()
         if len(prefix) < PREFIX.size:
             prefix += self.receive_bytes(PREFIX.size - len(prefix))
         version, data_size, header_size = PREFIX.unpack(prefix)

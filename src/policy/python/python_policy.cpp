@@ -14,6 +14,12 @@
 #include "support/common/process.h"
 
 namespace fleetbrain {
+namespace {
+
+// Below the default, so that a reply's reader preempts the process, which then polls its socket.
+constexpr Duration kWorkerTimeSlice = 300us;
+
+}  // namespace
 
 PythonPolicy::PythonPolicy(const PythonSettings& settings, const ClusterConfig& config,
                            const std::filesystem::path& working_directory, BrainId brain_id,
@@ -39,7 +45,9 @@ Result<> PythonPolicy::warm_up() {
   stager_.reset_buffers();
   submission_.reset();
   auto process = std::make_unique<WorkerProcess>(cancel_event_.get());
+  set_time_slice(0ns);  // The process inherits it.
   RETURN_IF_ERROR(process->start_process(command_, handle_output_));
+  set_time_slice(kWorkerTimeSlice);
   process_ = std::move(process);
   const Duration timeout = settings_.warm_up_timeout;
   BrainTime start_time = read_brain_clock();

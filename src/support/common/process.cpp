@@ -2,10 +2,12 @@
 
 #include <sched.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstdint>
 #include <cstring>
 #include <thread>
 
@@ -58,6 +60,25 @@ unsigned count_usable_cores() {
   cpu_set_t cores;
   return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores)
                                                           : std::thread::hardware_concurrency();
+}
+
+void set_time_slice(std::chrono::nanoseconds duration) {
+  // The kernel's sched_attr, whose header conflicts with glibc's.
+  struct {
+    std::uint32_t size;
+    std::uint32_t policy;
+    std::uint64_t flags;
+    std::int32_t nice;
+    std::uint32_t priority;
+    std::uint64_t runtime_ns;
+    std::uint64_t deadline_ns;
+    std::uint64_t period_ns;
+  } attributes{};
+  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof(attributes), 0) == 0 &&
+      (attributes.policy == SCHED_OTHER || attributes.policy == SCHED_BATCH)) {
+    attributes.runtime_ns = duration.count();
+    syscall(SYS_sched_setattr, 0, &attributes, 0);
+  }
 }
 
 }  // namespace fleetbrain

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <string>
 #include <vector>
 
@@ -22,5 +23,10 @@ std::size_t get_open_file_limit();
 
 // Returns the size of this thread's affinity mask.
 unsigned count_usable_cores();
+
+// Sets the calling thread's time slice, which its children inherit; 0 selects the default. Its
+// share of the CPU stays the same, but a waking thread with a shorter slice preempts one with a
+// longer slice. It has no effect before Linux 6.12.
+void set_time_slice(std::chrono::nanoseconds duration);
 
 }  // namespace fleetbrain

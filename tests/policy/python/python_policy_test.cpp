@@ -190,6 +190,17 @@ TEST_F(PythonPolicyTest, SplicesActionsOntoTheCommittedMotion) {
                           FieldsAre(3, false, HasSubstr("actions has shape (10, 1)"))));
 }
 
+TEST_F(PythonPolicyTest, RefusesInfinitiesAndAcceptsTheLargestValues) {
+  start_policy();
+  ASSERT_EQ(run_batch({"value=inf", "value=-inf", "value=3e38", "value=-3e38"}), "");
+  const std::span<const InputFault> faults = policy->get_input_faults();
+  EXPECT_THAT(std::vector(faults.begin(), faults.end()),
+              ElementsAre(FieldsAre(0, false, HasSubstr("not finite")),
+                          FieldsAre(1, false, HasSubstr("not finite"))));
+  EXPECT_THAT(chunks[2].positions, ElementsAre(0, 3e38F));
+  EXPECT_THAT(chunks[3].positions, ElementsAre(0, -3e38F));
+}
+
 TEST_F(PythonPolicyTest, BadInputOrOutputRefusesOnlyThatRobot) {
   start_policy();
   ASSERT_EQ(run_batch({"", "raise", "\xff", "refuse", "nan", "", "shape", ""}), "");

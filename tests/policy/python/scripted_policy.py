@@ -83,6 +83,8 @@ class ScriptedPolicy:
             raise RuntimeError("out of accelerator memory")
         if action == "describe":
             return self.describe_observation(entry)
+        if action.startswith("value="):
+            return Chunk([[0, float(action.removeprefix("value="))]], 0.1)
         return {"refuse": None, "nan": Chunk([[np.nan, 0]], 0.1), "shape": Chunk([[0]], 0.1)}.get(
             action, Chunk([[entry.robot_id, 0]], 0.1, entry.committed_velocities[-1:]))
 
