@@ -66,7 +66,8 @@ void ChunkSession::handle_timeout(RobotTime now) {
     deliveries_.record_overdue_request(now, *send_time);
     // A retry waits for the reply to a probe, unless that takes longer than the computation.
     if (!is_request_fragmented_ && now >= timing_.get_failover_deadline() &&
-        now < publisher_.get_coverage_end() && get_round_trip() > timing_.get_hold_time()) {
+        (now < publisher_.get_coverage_end() || timing_.is_route_long()) &&
+        get_round_trip() > timing_.get_hold_time()) {
       schedule_retry(now);
     }
   }
@@ -210,10 +211,8 @@ void ChunkSession::encode_scheduling_fields(RobotTime now, PlanSequence sequence
   const bool has_dropped_chunk =
       newest_received_sequence_ > publisher_.get_newest_header().sequence;
   const bool needs_copy =
-      is_failover_ ||
-      (!get_link().is_congested() && !get_link().get_path().is_brain_at_packet_limit() &&
-       (timing_.is_recovery_slow(now) || timing_.is_chunk_copy_cheap(activity_) ||
-        (has_dropped_chunk && timing_.is_route_long())));
+      is_failover_ || (!get_link().get_path().is_brain_at_packet_limit() &&
+                       timing_.needs_chunk_copy(now, activity_, has_dropped_chunk));
   request.set_extra_reply_count(
       std::max<int>(get_link().get_copy_count(is_loss_costly) - 1, needs_copy));
   const Duration round_trip =
@@ -392,6 +391,7 @@ void ChunkSession::handle_probe_reply(RobotTime now, proto::ProbeReply message) 
       context_.timings.get_tracer().would_change_version(message.model_version_hash())) {
     message.set_has_capacity(false);
   }
+  deliveries_.handle_probe_reply(now);
   message.set_has_capacity(deliveries_.accepts_standby(
       now, message.has_capacity(), cycle_.get_newest_sequence() > newest_replied_sequence_));
   const bool was_owner_silent = update_detector().is_owner_silent();

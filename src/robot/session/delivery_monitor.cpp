@@ -28,6 +28,69 @@ std::string_view describe_path_fault(proto::PathFault fault) {
 
 }  // namespace
 
+void DeliveryMonitor::record_request(RobotTime now) {
+  wait_start_time_ = std::min(wait_start_time_, now);
+  if (probe_reply_time_ > get_path_loss_time() && retry_time_ <= get_path_loss_time()) {
+    retry_time_ = now;
+  }
+  loss_start_time_ = std::min(loss_start_time_, now);
+}
+
+void DeliveryMonitor::restart_wait() {
+  wait_start_time_ = RobotTime::max();
+  overdue_time_.reset();
+  has_wait_timed_out_ = false;
+}
+
+void DeliveryMonitor::forget_requests() {
+  restart_wait();
+  loss_start_time_ = RobotTime::max();
+}
+
+// After this time the robot needs no evidence of the cause, which can come and go without end.
+RobotTime DeliveryMonitor::get_move_deadline() const {
+  if (has_wait_timed_out_ || wait_start_time_ == RobotTime::max()) {
+    return RobotTime::max();
+  }
+  // A trial, or a policy that no brain has measured, can hold a request until it expires.
+  const FailoverDetector& detector = context_.leases.get_detector();
+  if (detector.get_trial_count() != 0 ||
+      (detector.get_hold_time() == 0ns && !timing_.has_hold_time())) {
+    return wait_start_time_ + context_.options.horizon + kMaxFailoverTime;
+  }
+  const RobotTime deadline = wait_start_time_ + timing_.get_wait_timeout(detector.get_hold_time());
+  // A short roaming gap explains the losses before a probe's reply.
+  return retry_time_ <= get_path_loss_time()
+             ? deadline
+             : std::min(deadline, timing_.get_loss_deadline(get_path_loss_time(), retry_time_));
+}
+
+void DeliveryMonitor::handle_probe_reply(RobotTime now) {
+  const FailoverDetector& detector = context_.leases.get_detector();
+  probe_reply_time_ = now;
+  // The wait says nothing about the owner if it ends with a pause, or an outage of the link.
+  if (context_.message_sender.is_reading_backlog(now) ||
+      (detector.is_owner_silent() &&
+       (detector.is_standby_silent() || !context_.leases.get_standby_grant()))) {
+    forget_requests();
+  }
+  if (now - timing_.get_wait_timeout() >= loss_start_time_) {
+    get_link().require_min_size(true);
+  }
+  // Neither lost probes of both brains, nor probes that wait behind a transfer, blame the owner.
+  if (now < get_move_deadline() ||
+      (detector.has_owner_timed_out() &&
+       (detector.has_standby_timed_out() || detector.is_failover_deferred(now)))) {
+    return;
+  }
+  has_wait_timed_out_ = true;
+  const proto::PathFault fault = get_link().get_path().is_reply_awaited()
+                                     ? proto::PATH_FAULT_LOST_REQUESTS
+                                     : proto::PATH_FAULT_LOST_CHUNKS;
+  get_record().record_failure(now, fault, detector.get_failure_threshold());
+  offer_move(now);
+}
+
 void DeliveryMonitor::record_overdue_request(RobotTime now, RobotTime send_time) {
   if (!overdue_time_ && send_time >= outage_end_time_) {
     overdue_time_ = now;
@@ -36,8 +99,7 @@ void DeliveryMonitor::record_overdue_request(RobotTime now, RobotTime send_time)
 
 void DeliveryMonitor::handle_reply(RobotTime now, bool is_late) {
   previous_fault_ = proto::PATH_FAULT_NONE;
-  wait_start_time_ = RobotTime::max();
-  overdue_time_.reset();
+  restart_wait();
   if (is_late) {
     // The delay may be the robot's own pause.
     if (!context_.message_sender.is_reading_backlog(now) &&
@@ -47,6 +109,7 @@ void DeliveryMonitor::handle_reply(RobotTime now, bool is_late) {
     }
     return;
   }
+  loss_start_time_ = get_link().get_path().get_unconfirmed_request_time();
   DeliveryRecord& record = get_record();
   record.record_reply(now, /*ends_fallback=*/now < publisher_.get_gap_end());
   if (now - kRecoveryTimeLimit > std::max(record.get_failure_time(), move_time_)) {
@@ -56,9 +119,11 @@ void DeliveryMonitor::handle_reply(RobotTime now, bool is_late) {
 
 void DeliveryMonitor::handle_owner_probe_reply(RobotTime now, const proto::ProbeReply& reply,
                                                bool was_silent, PlanSequence received_sequence) {
+  if (reply.pending_sequence() > received_sequence.value) {
+    loss_start_time_ = get_link().get_path().get_unconfirmed_request_time();
+  }
   if (was_silent) {
     outage_end_time_ = now;
-    wait_start_time_ = RobotTime::max();
     overdue_time_.reset();
   }
   // A brain at its packet limit drops probes itself.
@@ -71,33 +136,19 @@ void DeliveryMonitor::handle_owner_probe_reply(RobotTime now, const proto::Probe
     return;
   }
   overdue_time_.reset();
-  const bool has_timed_out = has_wait_timed_out(now, reply);
   const PlanSequence sent_sequence{reply.sent_sequence()};
   const bool is_chunk_lost =
       sent_sequence > received_sequence &&
       (reply.pending_sequence() == sent_sequence.value || sent_sequence > lost_sequence_);
   // A trial holds a request for long, and a move would repeat it on another brain.
-  if (!has_timed_out &&
-      (reply.trial_count() != 0 || (!is_chunk_lost && reply.pending_sequence() != 0))) {
+  if (reply.trial_count() != 0 || (!is_chunk_lost && reply.pending_sequence() != 0)) {
     return;
   }
   lost_sequence_ = sent_sequence;
   context_.leases.get_detector().record_lost_request();
-  get_record().record_failure(now,
-                              is_chunk_lost || reply.pending_sequence() != 0
-                                  ? proto::PATH_FAULT_LOST_CHUNKS
-                                  : proto::PATH_FAULT_LOST_REQUESTS,
-                              has_timed_out ? FailoverDetector::kMinFailureCount : 1);
+  get_record().record_failure(
+      now, is_chunk_lost ? proto::PATH_FAULT_LOST_CHUNKS : proto::PATH_FAULT_LOST_REQUESTS);
   offer_time_ = now;
-}
-
-// Whatever the owner reports, it has had the time for several replies. A stall is its own fault.
-bool DeliveryMonitor::has_wait_timed_out(RobotTime now, const proto::ProbeReply& reply) const {
-  const Duration turnaround = timing_.get_turnaround() + 1ms * reply.planned_hold_time_ms();
-  const bool may_be_slow = reply.trial_count() != 0 || reply.planned_hold_time_ms() == 0;
-  const Duration timeout = may_be_slow ? context_.options.horizon + kMaxFailoverTime
-                                       : std::max(2 * turnaround, kMaxFailoverTime);
-  return !reply.is_stalled() && now - timeout > wait_start_time_;
 }
 
 // Link control slows the requests on a failed path, so the offers do not wait for further failures.
@@ -111,7 +162,7 @@ void DeliveryMonitor::offer_move(RobotTime now) {
   const int doubling_count =
       std::min(move_count_ - kPromptMoveCount,
                get_link().has_queue() ? kMaxQueuedMoveDoublingCount : kMaxMoveDoublingCount);
-  if ((timing_.is_coverage_critical() || is_lossy(now)) &&
+  if ((timing_.is_coverage_critical() || is_lossy(now) || has_wait_timed_out_) &&
       (doubling_count < 0 || now >= move_time_ + kMaxFailoverTime * (1 << doubling_count))) {
     context_.leases.get_detector().request_handover(now,
                                                     proto::RequestSchedule::HANDOVER_IF_CAPACITY);
@@ -138,7 +189,7 @@ bool DeliveryMonitor::accepts_standby(RobotTime now, bool has_capacity,
       !has_failed(now)) {
     return false;
   }
-  if (now - 2 * kMaxRecoveryStep > publisher_.get_coverage_end()) {
+  if (has_wait_timed_out_ || now - 2 * kMaxRecoveryStep > publisher_.get_coverage_end()) {
     return has_capacity || has_failed(now);
   }
   return has_capacity && !has_standby_penalty(now);
@@ -153,8 +204,8 @@ bool DeliveryMonitor::handle_owner_change(RobotTime now) {
   previous_brain_ = get_link().get_path().get_brain();
   get_record().record_departure(now, has_path_failed);
   get_link().select_path(context_.leases.get_active_grant()->endpoint, has_path_failed);
-  wait_start_time_ = RobotTime::max();
-  overdue_time_.reset();
+  owner_change_time_ = now;
+  restart_wait();
   if (has_path_failed) {
     ++move_count_;
     move_time_ = now;
@@ -165,13 +216,25 @@ bool DeliveryMonitor::handle_owner_change(RobotTime now) {
 
 void DeliveryMonitor::handle_interface_change(RobotTime now) {
   outage_end_time_ = now;
-  wait_start_time_ = RobotTime::max();
-  overdue_time_.reset();
+  forget_requests();
   lossy_end_time_ = RobotTime::min();
   previous_fault_ = proto::PATH_FAULT_NONE;
 }
 
 void DeliveryMonitor::handle_timeout(RobotTime now) {
+  if (!context_.leases.get_active_grant()) {
+    forget_requests();
+  }
+  // The size stays low until the fallback ends, because a scene change can void the first chunk.
+  if (now - timing_.get_wait_timeout() < loss_start_time_ && !timing_.is_in_fallback(now)) {
+    get_link().require_min_size(false);
+  }
+  // The standby's reply completes the move.
+  check_time_ = get_move_deadline();
+  if (now >= check_time_) {
+    check_time_ = RobotTime::max();
+    context_.leases.get_detector().suspect_owner(now);
+  }
   if (now >= offer_time_) {
     offer_move(now);
   }

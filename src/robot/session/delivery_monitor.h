@@ -19,10 +19,12 @@ class DeliveryMonitor {
                   const ChunkPublisher& publisher)
       : context_(context), timing_(timing), publisher_(publisher) {}
 
-  void record_request(RobotTime now) { wait_start_time_ = std::min(wait_start_time_, now); }
+  void record_request(RobotTime now);
   void record_overdue_request(RobotTime now, RobotTime send_time);
   // The owner has replied to a request. `is_late` means that the path made the reply useless.
   void handle_reply(RobotTime now, bool is_late);
+  // Any brain has answered a probe. Call it before the FailoverDetector gets the reply.
+  void handle_probe_reply(RobotTime now);
   // The owner has answered a probe. `was_silent` means that this has ended an outage.
   // `received_sequence` is that of the newest chunk that has arrived.
   void handle_owner_probe_reply(RobotTime now, const proto::ProbeReply& reply, bool was_silent,
@@ -35,7 +37,7 @@ class DeliveryMonitor {
   // Forgets the evidence that the previous network interface has caused.
   void handle_interface_change(RobotTime now);
   void handle_timeout(RobotTime now);
-  [[nodiscard]] RobotTime get_next_deadline() const { return offer_time_; }
+  [[nodiscard]] RobotTime get_next_deadline() const { return std::min(offer_time_, check_time_); }
 
   // The standby's path has failed recently, so the ledger should name another brain.
   [[nodiscard]] bool needs_other_standby(RobotTime now) const;
@@ -45,7 +47,13 @@ class DeliveryMonitor {
   [[nodiscard]] std::string describe_fault() const;
 
  private:
-  [[nodiscard]] bool has_wait_timed_out(RobotTime now, const proto::ProbeReply& reply) const;
+  void restart_wait();
+  void forget_requests();
+  // As loss_start_time_, but for the current owner.
+  [[nodiscard]] RobotTime get_path_loss_time() const {
+    return std::max(loss_start_time_, owner_change_time_);
+  }
+  [[nodiscard]] RobotTime get_move_deadline() const;
   void offer_move(RobotTime now);
   // The path loses packets that the standby's delivers.
   [[nodiscard]] bool is_lossy(RobotTime now) const { return now < lossy_end_time_; }
@@ -62,6 +70,14 @@ class DeliveryMonitor {
   // When a request became overdue. The reply to a later probe shows what happened to it.
   std::optional<RobotTime> overdue_time_;
   RobotTime wait_start_time_ = RobotTime::max();  // Of the first request since the newest reply.
+  RobotTime check_time_ = RobotTime::max();  // Of get_move_deadline, while that is in the future.
+  bool has_wait_timed_out_ = false;
+  // Of the oldest request that no owner is known to have received, since the newest that one has.
+  RobotTime loss_start_time_ = RobotTime::max();
+  RobotTime owner_change_time_ = RobotTime::min();
+  RobotTime probe_reply_time_ = RobotTime::min();
+  // Of the first request that has followed a probe's reply, if it is after get_path_loss_time().
+  RobotTime retry_time_ = RobotTime::min();
   RobotTime outage_end_time_ = RobotTime::min();
   PlanSequence lost_sequence_;  // Of the newest chunk that has counted as a failure.
   RobotTime lossy_end_time_ = RobotTime::min();  // Of the newest evidence for is_lossy.

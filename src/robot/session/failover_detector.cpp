@@ -55,6 +55,10 @@ void FailoverDetector::reset_standby() {
   }
 }
 
+void FailoverDetector::record_transfer_progress(RobotTime now) {
+  defer_failover(now + 3 * kProgressInterval);
+}
+
 void FailoverDetector::suspect_owner(RobotTime now) {
   if (!is_owner_suspected()) {
     enter_state(now, kSuspected);
@@ -275,8 +279,7 @@ bool FailoverDetector::is_silent(const Peer& peer) {
 
 // The link's jitter alone can put another brain's replies first.
 bool FailoverDetector::has_failed(const Peer& peer) const {
-  if (&peer == &owner_ &&
-      round_time_ < std::max(transfer_time_ + 3 * kProgressInterval, deferral_end_time_)) {
+  if (&peer == &owner_ && is_failover_deferred(round_time_)) {
     return false;
   }
   return is_silent(peer) && peer.missed_round_count >= get_failure_threshold() &&

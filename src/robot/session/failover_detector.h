@@ -53,9 +53,10 @@ class FailoverDetector {
   void reset_owner();
   void reset_standby();
   // The owner has sent a packet that is no whole message: a transfer is in progress.
-  void record_transfer_progress(RobotTime now) { transfer_time_ = now; }
+  void record_transfer_progress(RobotTime now);
   // The owner does not count as failed before `time`: another interface may still reach it.
   void defer_failover(RobotTime time) { deferral_end_time_ = std::max(deferral_end_time_, time); }
+  [[nodiscard]] bool is_failover_deferred(RobotTime now) const { return now < deferral_end_time_; }
   void set_min_round_interval(Duration interval) { timing_.min_round_interval = interval; }
   void set_timing(const Timing& timing) { timing_ = timing; }
 
@@ -73,6 +74,8 @@ class FailoverDetector {
 
   // The owner's newest RequestSchedule.trial_count. It outlives the owner, to reach the next one.
   [[nodiscard]] std::uint32_t get_trial_count() const { return trial_count_; }
+  // The owner's planned one; 0 if unknown.
+  [[nodiscard]] Duration get_hold_time() const { return service_.hold_time; }
   [[nodiscard]] State get_state() const { return state_; }
   // The number of consecutive losses that the link's loss rate does not explain.
   [[nodiscard]] int get_failure_threshold() const;
@@ -94,6 +97,7 @@ class FailoverDetector {
   // A third brain has replied, so the link works.
   void handle_other_reply();
 
+  [[nodiscard]] bool has_owner_timed_out() const { return owner_.timeout_count > 0; }
   [[nodiscard]] bool has_standby_timed_out() const { return standby_.timeout_count > 0; }
   // Several probes of the brain have timed out.
   [[nodiscard]] bool is_owner_silent() const { return is_silent(owner_); }
@@ -152,7 +156,6 @@ class FailoverDetector {
 
   std::uint32_t round_ = 0;
   std::uint32_t first_round_ = 0;  // Of the current or, in kServed, the previous state.
-  RobotTime transfer_time_ = RobotTime::min();
   RobotTime deferral_end_time_ = RobotTime::min();
   RobotTime round_time_;
   RobotTime progress_time_;  // Of the newest change of state, standby or evidence.

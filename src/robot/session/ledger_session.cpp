@@ -110,7 +110,7 @@ RobotTime LedgerSession::get_call_time(bool shares_access) const {
   }
   // On a congested or silent link, a retry is as rare as a probe, and travels with one.
   const Duration interval = std::min(context_.message_sender.get_link().get_min_probe_interval(),
-                                     is_booting() ? kMaxUrgentRetryInterval : kMaxRetryInterval);
+                                     is_booting() ? kMinRetryInterval : kMaxRetryInterval);
   return std::max(next_call_time_,
                   *unanswered_call_time_ + (shares_access ? interval / 2 : interval * 5 / 4));
 }

@@ -4,7 +4,6 @@
 #include <cmath>
 #include <utility>
 
-#include "protocol/channel_options.h"
 #include "support/common/datagram.h"
 
 // journal/decisions/link/link_control.md has the measurements behind these values.
@@ -57,10 +56,6 @@ constexpr double kPeriodJitter = 0.1;
 // A request may occupy the link for this part of the nominal period, and its queue for this long.
 constexpr double kMaxTransferFraction = 0.7;
 constexpr Duration kMaxBurstTime = 50ms;
-// A packet is sent twice above this loss rate, and three times above three times this rate.
-constexpr double kAcceptedLossRate = 0.025;
-// One loss keeps the rate above this for about 300 requests.
-constexpr double kRecentLossRate = 1e-6;
 
 double divide_durations(Duration dividend, Duration divisor) {
   return to_seconds(dividend) / to_seconds(divisor);
@@ -392,6 +387,9 @@ Duration LinkController::get_min_period(Activity activity) const {
 
 // A robot that is alone on a slow link finds no queue until its requests overlap.
 double LinkController::get_max_bytes() const {
+  if (is_min_size_required_) {
+    return 0;
+  }
   return video_.convert_to_budget(
       std::min(kMaxTransferFraction * to_seconds(demand_.get_nominal_period()) *
                    get_path().get_bytes_per_second(),
@@ -421,9 +419,9 @@ RobotTime LinkController::get_earliest_request_time(Activity activity) const {
   // Behind a queue, retries must not raise the rate, and a long queue gets time to drain.
   const bool is_shed = level_ > demand_.get_shedding_level();
   if (is_congested() || is_shed) {
-    const Duration min_gap =
-        std::max(get_min_period(is_shed ? activity : Activity::kActive) * 3 / 4,
-                 std::min(delays_.get_standing(), kMaxProbeInterval));
+    const Duration period_gap = get_min_period(is_shed ? activity : Activity::kActive) * 3 / 4;
+    const Duration min_gap = std::min(std::max(period_gap, delays_.get_standing()),
+                                      std::max(is_shed ? period_gap : 0ns, kMaxProbeInterval));
     time = std::max(time, get_path().get_request_time() + min_gap);
   }
   return time;
@@ -456,39 +454,14 @@ Duration LinkController::get_pacing_time(std::size_t message_bytes) const {
   const Duration max_time =
       std::min(demand_.get_period(level_, Activity::kActive), get_max_link_delay());
   // A request that exceeds the queue never arrives, so its transfer time stays unknown.
-  if (get_path().get_consecutive_loss_count() > 2) {
+  if (get_path().get_consecutive_loss_count() > 2 ||
+      (is_min_size_required_ && get_path().has_missing_request())) {
     return max_time;
   }
   const double seconds = static_cast<double>(message_bytes) / get_path().get_bytes_per_second();
   return std::min(std::max(from_seconds(seconds) - kMaxBurstTime,
                            get_path().get_burst_limit().get_pacing_time(message_bytes)),
                   max_time);
-}
-
-bool LinkController::is_lossy() const {
-  return get_path().has_all_samples() && get_path().get_loss_rate() > kAcceptedLossRate;
-}
-
-// Behind a queue, copies of small messages would multiply the traffic that fills it.
-int LinkController::get_copy_count(bool is_loss_costly) const {
-  if (get_path().is_brain_at_packet_limit() ||
-      (is_congested() && !get_path().is_request_fragmented())) {
-    return 1;
-  }
-  const double loss_rate = get_path().get_loss_rate();
-  // The first of two copies also has half the jitter.
-  const bool is_copy_useful =
-      has_spare_airtime() && surge_delay_ < kTargetDelay &&
-      (get_path().get_jitter() > horizon_ / 64 || (is_loss_costly && loss_rate > kRecentLossRate));
-  return 1 + (is_copy_useful || loss_rate > kAcceptedLossRate ? 1 : 0) +
-         (loss_rate > 3 * kAcceptedLossRate ? 1 : 0);
-}
-
-// A group repairs one loss, so it should expect a third of one.
-std::uint8_t LinkController::get_parity_group_size() const {
-  const double max_size = ChannelOptions{}.parity_group_size;
-  const double loss_rate = has_spare_airtime() ? get_path().get_loss_rate() : 0;
-  return static_cast<std::uint8_t>(std::ceil(1 / std::max(3 * loss_rate, 1 / max_size)));
 }
 
 void LinkController::fill_report(proto::LinkReport& report) const {

@@ -35,6 +35,9 @@ class LinkController {
   // Marks the link as metered. At a `pressure` of 0 only an idle robot has its minimum demand, and
   // at 1 an active one too.
   void set_budget_pressure(double pressure) { budget_pressure_ = pressure; }
+  // P4 leaves no time to measure which size the path takes. While `is_required`, requests have the
+  // minimum size, and those that follow a missing one the longest pacing time.
+  void require_min_size(bool is_required) { is_min_size_required_ = is_required; }
   PathTable& get_paths() { return paths_; }
   [[nodiscard]] const PathState& get_path() const { return paths_.get_active_path(); }
 
@@ -181,7 +184,8 @@ class LinkController {
   std::uint64_t epoch_ = 0;  // Of the newest request.
   Activity activity_ = Activity::kIdle;  // Of the newest request.
   bool is_held_ = false;                 // The newest request had no observation.
-  bool has_limits_ = false;              // An owner has stated the minimum rates.
+  bool is_min_size_required_ = false;
+  bool has_limits_ = false;  // An owner has stated the minimum rates.
 };
 
 }  // namespace fleetbrain

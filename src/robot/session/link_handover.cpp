@@ -32,6 +32,7 @@ void LinkController::resume_from(const LinkController& previous, const Endpoint&
   surge_delay_ = predict_surge_delay();
   proportional_level_ = 0;
   has_collapsed_ = false;
+  is_min_size_required_ = false;
   silent_time_ = {};
   probe_time_.reset();
   stall_time_.reset();

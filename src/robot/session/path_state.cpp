@@ -66,10 +66,7 @@ void PathState::record_distance(RobotTime now, Duration round_trip) {
 void PathState::record_request(RobotTime now, const proto::ChunkRequest& message,
                                Duration max_pacing_time) {
   max_pacing_time_ = max_pacing_time;
-  const bool is_retry = std::ranges::any_of(requests_, [&](const Request& request) {
-    return request.is_missing && request.sequence > arrived_sequence_;
-  });
-  consecutive_loss_count_ += is_retry ? 1 : 0;
+  consecutive_loss_count_ += has_missing_request() ? 1 : 0;
   push_newest(requests_,
               Request{message.sequence(), now, static_cast<std::uint32_t>(message.ByteSizeLong()),
                       static_cast<std::uint8_t>(message.extra_reply_count() + 1)});
@@ -259,6 +256,20 @@ Duration PathState::subtract_base_delay(Duration round_trip) {
   min_round_trips_[0] = std::min(min_round_trips_[0], round_trip);
   excess_delay_ = std::max(round_trip - std::ranges::min(min_round_trips_), 0ns);
   return excess_delay_;
+}
+
+bool PathState::has_missing_request() const {
+  return std::ranges::any_of(requests_, [&](const Request& request) {
+    return request.is_missing && request.sequence > arrived_sequence_;
+  });
+}
+
+RobotTime PathState::get_unconfirmed_request_time() const {
+  RobotTime time = RobotTime::max();
+  for (const Request& request : requests_) {
+    time = request.sequence > arrived_sequence_ ? request.send_time : time;
+  }
+  return time;
 }
 
 bool PathState::is_request_fragmented() const { return count_packets(requests_[0].byte_count) > 1; }

@@ -52,9 +52,16 @@ bool SessionTiming::has_packet_noise() const {
          link_.get_path().get_packet_jitter() > kMinPacketNoise && !link_.is_congested();
 }
 
-bool SessionTiming::is_chunk_copy_cheap(Activity activity) const {
-  return activity == Activity::kActive && link_.get_path().is_request_large() &&
-         (link_.has_spare_airtime() || has_packet_noise());
+// A copy of a working robot's chunk halves its jitter and covers its loss. Beside a large request
+// it takes little airtime.
+bool SessionTiming::needs_chunk_copy(RobotTime now, Activity activity,
+                                     bool has_dropped_chunk) const {
+  if (is_route_long() && is_in_fallback(now) && !link_.has_queue()) {
+    return true;
+  }
+  const bool is_cheap = activity == Activity::kActive && link_.get_path().is_request_large() &&
+                        (link_.has_spare_airtime() || has_packet_noise());
+  return !link_.is_congested() && (is_cheap || (has_dropped_chunk && is_route_long()));
 }
 
 Duration SessionTiming::get_margin() const {
@@ -97,13 +104,29 @@ bool SessionTiming::is_loss_costly(Activity activity, Duration active_period) co
 Duration SessionTiming::choose_reply_timeout(RobotTime now, bool is_fragmented,
                                              bool is_held) const {
   if (is_held && !link_.may_collapse()) {
-    return get_margin() + get_round_trip() / 2;
+    return std::min(get_margin() + get_round_trip() / 2, get_max_round_trip());
   }
   const Duration turnaround = get_turnaround();
   const bool can_confirm = !is_fragmented && now < publisher_.get_coverage_end();
   const Duration confirmation_time = std::max(get_failover_deadline() - now, 2 * get_round_trip());
-  return (can_confirm && confirmation_time < turnaround / 2 ? confirmation_time : turnaround) +
-         get_margin() - get_round_trip();
+  const Duration timeout =
+      can_confirm && confirmation_time < turnaround / 2 ? confirmation_time : turnaround;
+  return std::min(timeout + get_margin() - get_round_trip(), hold_time_ + get_max_round_trip());
+}
+
+Duration SessionTiming::get_wait_timeout(Duration hold_time) const {
+  const Duration turnaround =
+      std::max(hold_time_, hold_time) + std::min(get_margin(), get_max_round_trip());
+  const Duration timeout = std::max(kMaxFailoverTime / 2, turnaround * 5 / 4);
+  return link_.has_queue() ? 2 * timeout : timeout;
+}
+
+RobotTime SessionTiming::get_loss_deadline(RobotTime start_time, RobotTime retry_time) const {
+  const Duration min_turnaround = hold_time_ + get_route_delay();
+  const RobotTime time =
+      std::max({start_time + std::max(2 * min_turnaround, kMaxRecoveryStep),
+                retry_time + min_turnaround, get_failover_deadline() - get_turnaround()});
+  return time < publisher_.get_coverage_end() && !link_.has_queue() ? time : RobotTime::max();
 }
 
 bool SessionTiming::is_next_start_outdated(RobotTime now) const {

@@ -29,6 +29,7 @@ class SessionTiming {
     return link_.get_path().get_round_trips();
   }
   [[nodiscard]] Duration get_hold_time() const { return hold_time_; }
+  [[nodiscard]] bool has_hold_time() const { return has_hold_time_; }
   // High quantiles; 0 if unknown.
   [[nodiscard]] Duration get_round_trip() const { return get_round_trips().get_safe_round_trip(); }
   [[nodiscard]] Duration get_turnaround() const {
@@ -44,17 +45,24 @@ class SessionTiming {
   [[nodiscard]] bool is_coverage_critical() const;
   // The next request and its chunk are worth a copy on a link with any loss.
   [[nodiscard]] bool is_loss_costly(Activity activity, Duration active_period) const;
-  // A copy of a working robot's chunk halves its jitter and covers its loss. Beside a large request
-  // it takes little airtime.
-  [[nodiscard]] bool is_chunk_copy_cheap(Activity activity) const;
+  // The same whatever the link's loss rate is.
+  [[nodiscard]] bool needs_chunk_copy(RobotTime now, Activity activity,
+                                      bool has_dropped_chunk) const;
+  [[nodiscard]] bool is_in_fallback(RobotTime now) const {
+    return now >= publisher_.get_coverage_end() || now < publisher_.get_gap_end();
+  }
   // A probe and a retry take more than kMaxRecoveryStep.
   [[nodiscard]] bool is_route_long() const { return 2 * get_route_delay() > kMaxRecoveryStep; }
-  [[nodiscard]] bool is_recovery_slow(RobotTime now) const {
-    return is_in_fallback(now) && is_route_long();
-  }
   // The owner replies without a batch if the request `is_held`.
   [[nodiscard]] Duration choose_reply_timeout(RobotTime now, bool is_fragmented,
                                               bool is_held) const;
+  // After this wait for a usable reply, P4 leaves no time to collect evidence of the cause. The
+  // owner plans with `hold_time`, if it has stated one.
+  [[nodiscard]] Duration get_wait_timeout(Duration hold_time = {}) const;
+  // No request since `start_time` is known to have arrived, although the link worked before the one
+  // at `retry_time`. Returns the time from which only a move can still prevent fallback, or
+  // RobotTime::max() if none can.
+  [[nodiscard]] RobotTime get_loss_deadline(RobotTime start_time, RobotTime retry_time) const;
   // The gap before the next chunk allows for a delay that has ended, so a new chunk would precede
   // that one.
   [[nodiscard]] bool is_next_start_outdated(RobotTime now) const;
@@ -72,12 +80,13 @@ class SessionTiming {
  private:
   // The packets of a large request have independent delays, which no queue causes.
   [[nodiscard]] bool has_packet_noise() const;
+  // The longest round trip for which P4 lets a timeout wait, unless the link has a queue now.
+  [[nodiscard]] Duration get_max_round_trip() const {
+    return link_.has_queue() ? horizon_ : get_route_delay() + kMaxRecoveryStep;
+  }
   // The round trip without a queue.
   [[nodiscard]] Duration get_route_delay() const {
     return std::min(get_round_trips().get_min_round_trip(), link_.get_base_delay());
-  }
-  [[nodiscard]] bool is_in_fallback(RobotTime now) const {
-    return now >= publisher_.get_coverage_end() || now < publisher_.get_gap_end();
   }
   // Large requests, and robots that power on together, build queues that come and go. One short
   // round trip then does not show that a delay has ended.
