@@ -22,9 +22,6 @@ constexpr Duration kAssignmentDelay = 4 * kLoadReportInterval;
 constexpr Duration kVerdictTimeout = 8s;
 // Until a quarantine has reached this brain through a leader.
 constexpr Duration kQuarantineRelayDelay = 4 * kLoadReportInterval;
-// Hosts and sound models stall now and then.
-constexpr std::size_t kMaxStallCount = 2;
-constexpr Duration kStallMemory = 10min;
 // Robots that have not left by then have no other brain.
 constexpr Duration kModelDrainTimeout = 20s;
 constexpr Duration kLoadRetryDelay = 60s;
@@ -141,13 +138,8 @@ void ModelSwitch::record_fault(BrainTime now, const ModelFault& fault) {
 }
 
 void ModelSwitch::judge_suspicion(BrainTime now, const ModelUsage& usage) {
-  std::erase_if(stall_times_, [&](BrainTime time) { return now - time >= kStallMemory; });
   const ModelFault& fault = suspicion_->fault;
-  const bool is_rare_stall =
-      fault.is_stall && !usage.has_hung_batch && stall_times_.size() < kMaxStallCount;
-  if (is_rare_stall) {
-    stall_times_.push_back(now);
-  }
+  const bool is_rare_stall = fault.is_stall && !usage.has_hung_batch && !usage.stalls_too_often;
   if (is_rare_stall || std::ranges::any_of(fault.requests, is_input_at_fault_)) {
     if (phase_ == Phase::kDraining && order_expiry_ == BrainTime::max() &&
         is_rollout_running(report_.rollout())) {

@@ -18,8 +18,9 @@ struct ModelUsage {
   bool has_task = false;  // One of those robots has.
   bool has_running_batch = false;
   bool has_hung_batch = false;
-  bool has_served = false;  // The process has sent a chunk.
-  bool is_loaded = false;   // No worker is in its first warm-up.
+  bool stalls_too_often = false;  // See CanaryMonitor.
+  bool has_served = false;        // The process has sent a chunk.
+  bool is_loaded = false;         // No worker is in its first warm-up.
 };
 
 struct ModelFault {
@@ -101,7 +102,6 @@ class ModelSwitch {
   BrainTime failure_expiry_;
   BrainTime task_time_;  // When a robot last had a task here, or the retirement began.
   std::optional<Suspicion> suspicion_;
-  std::vector<BrainTime> stall_times_;  // Of the recent stalls that have stopped no rollout.
 };
 
 }  // namespace fleetbrain

@@ -131,15 +131,14 @@ TEST_F(ModelSwitchTest, InputThatAlsoFailsTheOldVersionStopsNoRollout) {
 
 TEST_F(ModelSwitchTest, OnlyFrequentStallsStopTheRollout) {
   run_reports(5s);
-  const auto stall = [&](Duration interval) {
+  const auto stall = [&] {
     models.record_fault(now, {"stalled", {RequestContext{}}, /*is_stall=*/true});
-    return run_reports(interval);
+    return run_reports(1min);
   };
-  for (const Duration interval : {6min, 6min, 6min, 1min}) {
-    EXPECT_FALSE(stall(interval));
-  }
+  EXPECT_FALSE(stall());
   EXPECT_EQ(get_report().rollout().stop_reason(), "");
-  EXPECT_TRUE(stall(1min));
+  usage.stalls_too_often = true;
+  EXPECT_TRUE(stall());
   EXPECT_THAT(get_report().rollout().stop_reason(), HasSubstr("stalled"));
 }
 

@@ -60,7 +60,16 @@ The price: an attempt on a canary whose machine fails, or whose batch overruns, 
 With a rollout and a bad input forced into each fuzzer seed, the first form failed P8 on 4 of 300, because a draining canary still ran trials.
 Refusing them only while it drained left slow inputs, which a canary forgave as stalls: 3 of 500.
 
-One stall of about a horizon also stopped a version. A brain now forgives two in 10 minutes.
+## Stalls
+
+One stall of about a horizon stopped a version, although the old one stalled as often. Measured with 50 arms on four brains, a sound version on half of them for 60 s,
+5% failed grasps, and a stall of 400 ms in 3 of 10,000 batches:
+
+| Rule | Sound versions stopped |
+|---|---|
+| Any stall (b8ca1118) | REFCOUNT |
+| A third stall in 10 minutes | FS5COUNT |
+| More than 4, plus 4 times what the old version's rate on that brain predicts | NEWCOUNT |
 
 ## A WAN failure during a change
 

@@ -13,11 +13,17 @@ constexpr std::size_t kSlowdownMedianCount = 7;
 constexpr double kNegligiblePeriodFraction = 0.02;
 // One or two robots can have bad inputs.
 constexpr std::size_t kMaxUnservedRobotCount = 2;
+// Hosts and sound models stall now and then. Chance exceeds this count plus this multiple of the
+// expected one on fewer than 1 brain in 100,000.
+constexpr double kToleratedStallCount = 4;
+constexpr double kToleratedStallRatio = 4;
 
 }  // namespace
 
 void CanaryMonitor::start_version(const CostModel& reference, Duration period) {
+  const double stall_rate = (stall_count_ + 1) / (total_batch_count_ + 1);
   *this = {};
+  reference_stall_rate_ = stall_rate;
   is_watching_ = true;
   reference_ = reference;
   negligible_time_ = scale_duration(period, kNegligiblePeriodFraction);
@@ -25,6 +31,8 @@ void CanaryMonitor::start_version(const CostModel& reference, Duration period) {
 
 void CanaryMonitor::record_batch(const FinishedBatch& batch, const Result<>& result,
                                  std::span<const InputFault> faults, bool has_usable_chunk) {
+  ++total_batch_count_;
+  stall_count_ += batch.verdict == BatchVerdict::kUnusablySlow ? 1 : 0;
   if (!is_watching_) {
     return;
   }
@@ -58,6 +66,11 @@ void CanaryMonitor::record_batch(const FinishedBatch& batch, const Result<>& res
       unserved_robots_.clear();
     }
   }
+}
+
+bool CanaryMonitor::stalls_too_often() const {
+  return stall_count_ >
+         kToleratedStallCount + kToleratedStallRatio * reference_stall_rate_ * total_batch_count_;
 }
 
 void CanaryMonitor::record_time(const FinishedBatch& batch) {

@@ -22,6 +22,8 @@ class CanaryMonitor {
   // A crash, an exception, an overrun or a run of unusable chunks since the last call.
   std::optional<ModelFault> take_fault() { return std::exchange(fault_, {}); }
   [[nodiscard]] bool has_fault() const { return fault_.has_value(); }
+  // Far more of its batches have been unusably slow than of the previous version's.
+  [[nodiscard]] bool stalls_too_often() const;
   // See ModelReport.
   [[nodiscard]] std::uint64_t get_batch_count() const { return batch_count_; }
   [[nodiscard]] double get_log_slowdown_sum() const { return log_slowdown_sum_; }
@@ -32,6 +34,9 @@ class CanaryMonitor {
   bool is_watching_ = false;
   CostModel reference_;
   Duration negligible_time_{};
+  double total_batch_count_ = 0;
+  double stall_count_ = 0;
+  double reference_stall_rate_ = 0;  // Per batch.
   std::optional<ModelFault> fault_;
   std::vector<RobotKey> unserved_robots_;  // Since the last batch with a usable chunk.
   std::deque<double> recent_log_slowdowns_;

@@ -73,6 +73,7 @@ ModelUsage ChunkScheduler::get_model_usage(BrainTime now) const {
               [](const RobotService* robot) { return robot->demand.shed_rank == ShedRank::kTask; }),
           .has_running_batch = state_.workers.has_running_batch(),
           .has_hung_batch = has_hung_batch(now),
+          .stalls_too_often = state_.canary.stalls_too_often(),
           .has_served = state_.counters.chunk_count > 0,
           .is_loaded = state_.workers.count_workers(WorkerState::kStarting) == 0};
 }
