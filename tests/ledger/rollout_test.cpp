@@ -132,6 +132,19 @@ TEST_F(RolloutTest, VersionThatFailsItsGraspsIsRolledBack) {
   EXPECT_EQ(count_brains("v1"), 4);
 }
 
+TEST_F(RolloutTest, VersionWithoutAPickEndsNoStageAndIsRolledBackWithoutABaseline) {
+  start_rollout();
+  run_attempt(robot, 1, Outcome::KIND_FAILED);
+  run_robots(1s);
+  EXPECT_THAT(get_model().wait_description(), HasSubstr("a first pick of version v2"));
+  for (int index = 1; index < 15; ++index) {
+    run_robots(10min);  // Ends the robot's suspension.
+    run_attempt(robot, 1, Outcome::KIND_FAILED);
+  }
+  run_robots(1s);
+  EXPECT_THAT(get_model().model().rollout().stop_reason(), HasSubstr("failed 15 of 15"));
+}
+
 class OldLedgerRolloutTest : public RolloutTest {
  protected:
   OldLedgerRolloutTest() : RolloutTest(kLedgerVersion5 - 1) {}

@@ -85,3 +85,9 @@ One stall of about a horizon stopped a version, although the old one stalled as 
 
 The version's preference had put all cloud robots' standbys on two of the four home brains. Spreading them costs mixed attempts in a failure: 57 to 81 of about 7,200, against 14 to 51.
 What remains is the absent brain; only a spare one removes that.
+
+## Faulty versions under the fuzzer's faults
+
+300 seeds were run with a version that crashes, raises, hangs or returns NaN. 13 missed P4 or P8, which assume a model that works; five were traced, and all had NaN.
+Two of those five **completed** a rollout of a version that never picked: three robots gave no significant comparison, and failed attempts satisfied `min_attempts = 2`.
+A stage now needs a pick, and 15 failures without one stop the version. The fuzzer still draws no faulty version, because the checker would need a new excuse for it.

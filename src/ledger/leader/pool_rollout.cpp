@@ -26,6 +26,8 @@ constexpr Duration kMinStageDuration = 1s;
 constexpr double kMaxVersionLoad = 0.85;
 constexpr double kMaxShareFactor = 4;
 constexpr std::uint64_t kMinSlowdownBatchCount = 20;
+// A version that picks half of its items starts with this many failures once in 30,000 rollouts.
+constexpr std::uint64_t kMaxInitialFailureCount = 15;
 // A smaller slowdown can come from the error of the cost model.
 constexpr double kMinOverloadSlowdown = 1.05;
 
@@ -224,7 +226,11 @@ std::string PoolRollout::judge_version(const proto::PoolModel& model,
                                        const std::vector<RolloutBrain>& brains) {
   const proto::VersionCounts& baseline = get_version_counts(model, rollout_.old_version());
   const proto::VersionCounts& candidate = get_version_counts(model, rollout_.new_version());
-  if (has_higher_failure_rate(baseline, candidate)) {
+  // A small fleet can have too few attempts of the old version for a comparison.
+  const bool never_picks = candidate.picked_count() == 0 &&
+                           candidate.failed_count() >= kMaxInitialFailureCount &&
+                           baseline.failed_count() <= baseline.picked_count();
+  if (never_picks || has_higher_failure_rate(baseline, candidate)) {
     return fmt::format("failed {} of {} attempts, and version {} {} of {}",
                        candidate.failed_count(), count_attempts(candidate), rollout_.old_version(),
                        baseline.failed_count(), count_attempts(baseline));
@@ -293,6 +299,10 @@ bool PoolRollout::check_stage(BrainTime now, const proto::PoolModel& model,
   } else if (has_canary && attempt_count < end_count) {
     set_wait(Status::WAIT_ATTEMPTS,
              fmt::format("{} more attempts of version {}", end_count - attempt_count, version));
+  } else if (attempt_count > 0 && get_version_counts(model, version).picked_count() == 0) {
+    set_wait(Status::WAIT_ATTEMPTS,
+             fmt::format("a first pick of version {}, which has failed {} attempts", version,
+                         attempt_count));
   } else if (rollout_.stages(static_cast<int>(rollout_.stage_index())).needs_approval()) {
     set_wait(Status::WAIT_APPROVAL, "`fleetbrain model approve`");
   } else if (attempt_count < end_count) {
