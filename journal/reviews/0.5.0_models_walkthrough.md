@@ -19,3 +19,8 @@ The fuzzer draws states, whose outputs the checker verifies, pools, caches and r
 3 in 10 now last 10 s longer, and meet a bad input. It draws no version that is itself faulty: `scenarios/rollout/canary_*` have those.
 
 Not done here: the dashboard in a browser, and the bridges to GR00T and `/v1/actions/generations` beyond their tests.
+
+## A canary's crash, by its author
+
+Four brains, three arms and the same networks; robot 0 was the canary. A task that raised in both versions, and one that aborted both, left the rollout running.
+A task that raised only in the new one stopped it within 3 s, quarantined no robot, and was picked by the old version.

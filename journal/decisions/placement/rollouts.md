@@ -67,9 +67,9 @@ One stall of about a horizon stopped a version, although the old one stalled as 
 
 | Rule | Sound versions stopped |
 |---|---|
-| Any stall (b8ca1118) | REFCOUNT |
-| A third stall in 10 minutes | FS5COUNT |
-| More than 4, plus 4 times what the old version's rate on that brain predicts | NEWCOUNT |
+| Any stall (b8ca1118) | 112 of 115 |
+| A third stall in 10 minutes | 29 of 200 |
+| More than 4, plus 4 times what the old version's rate on that brain predicts | 0 of the same 200 |
 
 ## A WAN failure during a change
 
