@@ -76,4 +76,53 @@ brains' chunks were late. Those in the tuning set with the most working arms, su
 
 After the release's other fixes, seed 1 is unchanged, and 19 of the 24 pass without a violation. Seed 414 now has 400 ppm and 26.9 kB, and seed 403 recovers in 1,055 ms.
 
-What stands in the way is the full cell above. Syncs inside requests would save at most 3% of it, and were not built.
+## Late chunks when a brain dies
+
+Seed 301 violated P5. At 70% of the airtime, 95% of its robots had a level below 0 and a margin of 30 ms. The 27 robots of the dead brain probe, the
+access point's queue passes that margin, and the others probe too. The queue reaches 80-140 ms within two periods. Each margin followed the previous sample, so
+a robot had up to four late chunks in a row.
+
+The **P5 ratio** is the worst brain's late chunks over what the checker allows; above 1 is a violation. These are medians and maxima over 12 hard seeds, whose noise is about 0.2.
+
+| Step | Hz | kB | P5 ratio | Kept |
+|---|---|---|---|---|
+| Before | 9.47 | 27.4 | 0.40, 1.07 | |
+| Alone: no committed motion while the newest chunk awaits its start (500 bytes a request) | 9.49 | 28.1 | 0.55, 1.00 | Yes, and in all rows below the next four |
+| Alone: a task's acknowledgement and its reply share an access | 9.44 | 28.0 | 0.77, 1.07 | Yes |
+| Alone: held arms always at their minimum rate | 9.41 | 27.9 | 0.65, 1.12 | No: a full cell has already slowed them |
+| Alone: suspect the owner 80 ms later | 9.44 | 27.6 | 0.49, 0.71 | No: it delays every failover |
+| Alone: also wait for a reply that is due within 40 ms | 9.47 | 27.8 | 0.28, 0.99 | No: a later trial gained 0.1 kB |
+| Always 50 ms of margin | 9.52 | 28.2 | 0.03, 0.41 | No: 30 ms more plan age and 75 ms more failover on a free link |
+| The peak delay predicts a queue of 90 ms | 9.50 | 28.0 | 0.04, 0.51 | No: stalls of a real host raised the start delay from 75 to 100 ms |
+| The newest sample and the mean predict it; rounds overlap until a reply is overdue | 9.46 | 28.4 | 0.29, 0.80 | The prediction |
+| Rounds overlap only on a slow path, and four times the target instead of five | 9.52 | 28.0 | 0.19, 0.45 | Yes |
+| The first request after an outage ignores the queue before it | 9.54 | 28.0 | 0.17, 0.38 | Yes |
+| Replies to syncs wait for a chunk after an outage | 9.54 | 27.8 | Not measured | No: no less fallback |
+
+- **Saving airtime made P5 worse.** More robots then see no queue, and meet the failure with the shortest margin.
+- **A robot cannot see it coming.** The long-term mean delay was 0.8 ms before seed 301's failure, and -0.4 ms in a quarter-full cell, both with a deviation of 0.5.
+- **JPEG has the same fault.** In `contended_two_streams` the prediction lowers the ratio from 0.52, 1.17 to 0.20, 0.32 on 9 seeds. With the mean it also raised the plan age of
+  `camera_300` from 327 to 367 ms on seed 2, so JPEG uses the newest sample alone. The worst share of late chunks is then 0.54% on 6 seeds, against 0.95% on 9.
+
+| Seeds 4001-4048, not used for tuning | Least | Median | Most | Limit | Seeds that miss it |
+|---|---|---|---|---|---|
+| Hz | 9.33 | 9.61 | 9.72 | 9.3 | None |
+| kB | 26.9 | 29.0 | 29.6 | 27 | 4047 |
+| ppm | 0 | 38 | 292 | 300 | None |
+| Recovery, ms | 308 | 476 | 960 | 1,000 | None |
+
+Of the seeds 3001-3048, 3031 and 3047 miss, with 404 and 424 ppm, and 3031 with 26.8 kB too. Seed 5 has 586 ppm. No seed violates a promise.
+
+What stands in the way is the full cell above. The seeds that miss the size work for about 80% of the time, not 70%. When all 160 arms return from an outage together,
+their probes, syncs and first frames take 200 ms of the cell, and the last 40% start after the 250 ms that are excused. Untried: small frames in place of the outage's probes.
+
+## Failover against JPEG
+
+Each round of probes waited for the previous one's reply. The figures are the mean of the runs' median failover, in milliseconds.
+
+| Link | JPEG | Video, before | Video |
+|---|---|---|---|
+| `noisy_link`, 6-8 seeds of 15 s | 367-372 | 411 | 371 |
+| 20 arms a cell, 6 seeds | 230 | 226 | 241 |
+
+Overlapping rounds on the quiet link too gave 233 ms, but a P5 ratio of 0.56 in `video_cell`, and was not kept.
