@@ -44,7 +44,8 @@ void LinkController::resume_from(const LinkController& previous, const Endpoint&
   PathState& path = paths_.get_active_path();
   path.forget_requests();
   path.get_deliveries().record_departure(RobotTime::min(), /*has_failed=*/false);
-  if (round_trips.has_sample()) {
+  // A few probes show less of the first interface's delays than its requests have.
+  if (round_trips.has_sample() && (is_backup || is_first_use)) {
     path.get_round_trips() = round_trips;
     if (is_first_use) {
       path.set_base_delay(round_trips.get_min_round_trip());

@@ -9,6 +9,8 @@ namespace {
 
 // Above it, a run of losses can outlast the limit of P4.
 constexpr double kMaxLoss = 0.2;
+// The ledger calls and the probes of one robot that changes its path.
+constexpr double kControlBitsPerSecond = 24'000;
 
 }  // namespace
 
@@ -35,10 +37,11 @@ bool can_cellular_carry_site(const RunContext& context, std::uint32_t site) {
   cellular_scenario.wifi = {.base_delay = cellular.base_delay,
                             .jitter = cellular.jitter,
                             .access_point_mbit_s = cellular.site_mbit_s};
-  double airtime_us = 0;
+  double airtime_us = 0;  // In one second.
   for (const auto& [index, robot] : context.activity.robots) {
     if (robot.identity.site == site && cellular.site_mbit_s > 0) {
       const ControlSettings& control = get_pool_control(scenario, context.get_pool(robot.identity));
+      airtime_us += kControlBitsPerSecond / cellular.site_mbit_s;
       airtime_us +=
           control.min_rate_hz *
           get_exchange_airtime_us(cellular_scenario.wifi, 0, control.get_min_observation_bytes());
