@@ -59,6 +59,7 @@ What was tried, with its numbers, including failures and wrong guesses. [`docs/`
 - [Margin on P4](decisions/link/recovery_margin.md)
 - [The tails of failovers, link returns and power-ons](decisions/link/recovery_tails.md)
 - [The robot's start delay, failover and continuity](decisions/link/robot_session.md)
+- [A second radio](decisions/link/second_radio.md)
 - [A full cell of video](decisions/link/video_cell.md)
 - [Which picture a frame refers to](decisions/link/video_references.md)
 

@@ -40,6 +40,23 @@ Result<RobotCredentials> read_credentials(const std::filesystem::path& path) {
   return credentials;
 }
 
+bool is_unanswered(SessionState state) {
+  return state == SessionState::kBooting || state == SessionState::kStarting ||
+         state == SessionState::kNoReply;
+}
+
+// Empty if no interface has a fault that the robot itself can see.
+std::string describe_interface_faults(const std::vector<InterfaceStatus>& interfaces) {
+  std::string text;
+  for (const InterfaceStatus& interface : interfaces) {
+    if (!interface.error.empty() || interface.state == InterfaceState::kExhausted) {
+      text += (text.empty() ? "interfaces: " : "; ") + interface.name + ": " +
+              (interface.error.empty() ? "budget_bytes_per_day is spent" : interface.error);
+    }
+  }
+  return text;
+}
+
 }  // namespace
 
 class RobotRuntime::Implementation final : private RobotEnvironment {
@@ -186,16 +203,16 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
                                   ? "a write to " + options_.journal_path.string() + " is blocked"
                                   : journal_error_);
     }
+    if (status.refusal.empty() && is_unanswered(status.state)) {
+      status.refusal = describe_interface_faults(status.interfaces);
+    }
     const std::lock_guard lock(status_mutex_);
     status_ = std::move(status);
   }
 
   void refresh_seeds(RobotTime now) {
     // Only this thread writes `status_`.
-    const bool is_unanswered = status_.state == SessionState::kBooting ||
-                               status_.state == SessionState::kStarting ||
-                               status_.state == SessionState::kNoReply;
-    if (auto endpoints = seeds_.poll_endpoints(now, is_unanswered)) {
+    if (auto endpoints = seeds_.poll_endpoints(now, is_unanswered(status_.state))) {
       core_.replace_seed_endpoints(*std::move(endpoints), random_.draw_integer());
     }
   }

@@ -66,6 +66,24 @@ def test_advises_no_restart_of_the_last_replica(browser: Any, cluster: LocalClus
                      r"Do not restart brain 0\.")
 
 
+def test_names_the_access_point_that_arms_bypass(browser: Any, cluster: LocalCluster) -> None:
+    outage = """[cellular]
+        [[faults]]
+        at_s = 0
+        kind = "ap_outage"
+        site = "north"
+        access_point = 0
+        duration_s = 500"""
+    with FleetRun(cluster, "north", robot_count=3, duration_s=600, scenario_suffix=outage):
+        open_site(browser, cluster)
+        wait_for_pattern(browser, "#notices",
+                         r"3 arms on a backup interface\. Check access point ap0\.")
+        wait_for_text(browser, "#access-points", "3 on backup")
+        browser.execute_script("location.hash = 'site=north&robot=0'")
+        wait_for_text(browser, "#details", "cellular, backup, metered, no other path")
+        assert browser.get_log("browser") == []
+
+
 def test_keeps_a_refused_settlement(browser: Any, restored_cluster: LocalCluster) -> None:
     task = open_doubt(browser, restored_cluster)
     set_polling(browser, False)

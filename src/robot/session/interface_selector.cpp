@@ -62,6 +62,7 @@ bool InterfaceSelector::handle_probe_reply(RobotTime now, std::size_t interface_
 }
 
 InterfaceSelector::Change InterfaceSelector::update_selection(RobotTime now) {
+  confirm_request(now);
   update_suspicion(now);
   Change change = Change::kNone;
   const bool is_exhausted = sender_.get_meter(get_active_index()).is_exhausted();
@@ -80,10 +81,10 @@ InterfaceSelector::Change InterfaceSelector::update_selection(RobotTime now) {
   if (suspicion_time_) {
     send_diagnostic_probes(now);
     defer_owner_change(now);
-    deadline_ = next_round_time_;
+    deadline_ = std::min(next_round_time_, confirmation_deadline_);
     return change;
   }
-  deadline_ = RobotTime::max();
+  deadline_ = confirmation_deadline_;
   for (std::size_t index = 0; index < interfaces_.size(); ++index) {
     // The probes of an interface whose budget runs low would consume its refill.
     if (is_candidate(index) && sender_.get_meter(index).get_pressure() <= 0 &&
@@ -93,6 +94,31 @@ InterfaceSelector::Change InterfaceSelector::update_selection(RobotTime now) {
     }
   }
   return change;
+}
+
+// At a short horizon, the missing chunk would show a failure too late for another interface. A
+// probe then follows each request, and shows it after one round trip.
+void InterfaceSelector::confirm_request(RobotTime now) {
+  const std::optional<HeldGrant>& owner = leases_.get_active_grant();
+  if (now >= confirmation_deadline_) {
+    confirmation_deadline_ = RobotTime::max();
+    if (owner && sender_.get_reply_time() <= request_time_) {
+      leases_.get_detector().suspect_owner(now);
+    }
+  }
+  if (std::exchange(request_time_, get_path().get_request_time()) == now || request_time_ != now ||
+      !owner || suspicion_time_ || chunks_.get_demand().get_activity() == Activity::kIdle ||
+      sender_.get_link().may_collapse() || get_path().is_brain_at_packet_limit()) {
+    return;
+  }
+  for (std::size_t index = 0; index < interfaces_.size(); ++index) {
+    if (is_candidate(index) && now + chunks_.get_turnaround() > get_failover_deadline(index) &&
+        is_fast_enough(index)) {
+      send_probe(now, get_active_index(), owner->endpoint);
+      confirmation_deadline_ = now + chunks_.get_round_trip();
+      return;
+    }
+  }
 }
 
 // Without an owner no request becomes overdue, so unanswered ledger calls take their place.
@@ -162,14 +188,18 @@ bool InterfaceSelector::should_fail_over(RobotTime now, std::size_t index) const
     const Duration timeout = is_urgent && round_trips.has_sample()
                                  ? round_trips.get_likely_round_trip() + kMinDiagnosticInterval
                                  : get_silence_timeout();
-    const bool is_link_silent =
-        sender_.get_reply_time() < std::min(start_time + 1ns, now - timeout);
+    const bool is_link_silent = sender_.get_reply_time() < now - timeout;
+    const bool has_answered =
+        prober.get_answered_time() >= std::max(start_time, sender_.get_reply_time());
+    // Near the deadline, the newest periodic probe replaces the wait for a reply.
+    const bool is_presumed_ready = is_urgent && is_fast_enough(index) &&
+                                   sender_.get_reply_time() <= start_time &&
+                                   prober.get_answered_time() > now - 2 * kBackupProbeInterval;
+    // A brain at its packet limit drops probes itself.
+    const bool reaches_owner = prober.get_owner_answered_time() >= start_time &&
+                               is_fast_enough(index) && !get_path().is_brain_at_packet_limit();
     if (now >= *silence_time_ + timeout &&
-        ((is_link_silent && (prober.get_answered_time() >= start_time ||
-                             (is_urgent && is_fast_enough(index) &&
-                              prober.get_answered_time() > now - 2 * kBackupProbeInterval))) ||
-         (prober.get_owner_answered_time() >= start_time && is_fast_enough(index) &&
-          !get_path().is_brain_at_packet_limit()))) {
+        (reaches_owner || (is_link_silent && (has_answered || is_presumed_ready)))) {
       return true;
     }
   }
@@ -333,8 +363,9 @@ bool InterfaceSelector::is_candidate(std::size_t index) const {
   return index != get_active_index() && !sender_.get_meter(index).is_exhausted();
 }
 
+// The minimum, because the few samples can include a pause of the brain.
 bool InterfaceSelector::is_fast_enough(std::size_t index) const {
-  return interfaces_[index].prober.get_round_trips().get_likely_round_trip() <
+  return interfaces_[index].prober.get_round_trips().get_min_round_trip() <
          std::min(options_.horizon / 2, kMaxFailoverTime / 2);
 }
 

@@ -49,6 +49,7 @@ class InterfaceSelector {
   };
 
   Change update_selection(RobotTime now);
+  void confirm_request(RobotTime now);
   void update_suspicion(RobotTime now);
   [[nodiscard]] bool should_fail_over(RobotTime now, std::size_t index) const;
   [[nodiscard]] bool should_return(RobotTime now, std::size_t index) const;
@@ -85,7 +86,9 @@ class InterfaceSelector {
   Random random_{0};
   RobotTime deadline_ = RobotTime::max();
   RobotTime selection_time_ = RobotTime::min();
-  Epoch epoch_;  // To which the two times below apply.
+  RobotTime request_time_ = RobotTime::min();           // Of the newest request.
+  RobotTime confirmation_deadline_ = RobotTime::max();  // For any reply after that request.
+  Epoch epoch_;                                         // To which the two times below apply.
   // Since when a reply has been overdue, and since when that or a failed request has been so.
   std::optional<RobotTime> silence_time_;
   std::optional<RobotTime> suspicion_time_;

@@ -44,8 +44,8 @@ Duration LinkController::get_min_probe_interval() const {
     interval = std::min(interval, kGapProbeInterval);
   }
   if (budget_pressure_) {
-    interval =
-        std::max({interval, kMinMeteredProbeInterval, silent_time_ / 2, delays_.get_newest() / 2});
+    interval = std::max({interval, kMinMeteredProbeInterval,
+                         std::min(silent_time_ / 2, kGapProbeInterval), delays_.get_newest() / 2});
   }
   if (get_path().is_brain_at_packet_limit()) {
     interval = std::max(interval, get_packet_limit_gap());

@@ -186,6 +186,26 @@ TEST_F(InterfaceTest, RepliesOnAnotherInterfaceAndRepeatedOnesShowNothing) {
   EXPECT_EQ(get_counters().interface_change_count, 1);
 }
 
+class ShortHorizonInterfaceTest : public InterfaceTest {
+ protected:
+  ShortHorizonInterfaceTest()
+      : InterfaceTest([] {
+          RobotOptions options = make_two_radio_options();
+          options.horizon = 500ms;
+          return options;
+        }()) {
+    cluster.observation_bytes = 5000;
+    cluster.brains[0].hold_time = 130ms;
+  }
+};
+
+TEST_F(ShortHorizonInterfaceTest, ProbeAfterEachRequestShowsAnOutageBeforeItsChunkIsDue) {
+  const std::uint64_t request_count = get_counters().request_count;
+  ASSERT_TRUE(cluster.run_until([&] { return get_counters().request_count > request_count; }));
+  wifi.is_up = false;
+  EXPECT_TRUE(run_until_active(kCellular, cluster.brains[0].hold_time));
+}
+
 class BudgetTest : public InterfaceTest {
  protected:
   static constexpr std::uint64_t kBudgetBytes = 1'000'000;

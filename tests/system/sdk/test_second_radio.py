@@ -38,7 +38,7 @@ def run_arm(credentials_path: str, journal_path: str, status_path: Path) -> None
             arm.run_tick()
         status = arm.runtime.get_status()
         status_path.with_suffix(".new").write_text(json.dumps({
-            "state": status.state.name, "owner": status.owner_id,
+            "state": status.state.name, "refusal": status.refusal, "owner": status.owner_id,
             "fallback_ticks": status.fallback_tick_count,
             "owner_changes": status.counters.owner_change_count,
             **{interface.name: {"state": interface.state.name, "error": interface.error,
@@ -119,7 +119,8 @@ def check_reported_backup(cluster: LocalCluster) -> None:
 
 def check_two_interfaces(directory: Path, binary_directory: Path) -> None:
     with start_arm(directory, binary_directory) as arm:
-        assert wait_until(arm.get_status)["wlan0"]["error"] == "the device does not exist"
+        assert wait_until(arm.get_status)["refusal"] == (
+            "interfaces: wlan0: the device does not exist; wwan0: the device does not exist")
         arm.add_device("wwan0", subnet=128)
         arm.check_pick("wwan0")  # The boot has found the second interface.
         arm.add_device("wlan0", subnet=64)
@@ -150,12 +151,16 @@ def run_in_namespace(*arguments: object) -> "subprocess.CompletedProcess[str]":
         text=True, timeout=300)
 
 
+def run_isolated_check(directory: Path, binary_directory: Path) -> None:
+    result = run_in_namespace(sys.executable, "-B", __file__, "check", directory, binary_directory)
+    print(result.stdout)
+    assert result.returncode == 0, result.stderr
+
+
 def test_arm_picks_through_whichever_interface_works(tmp_path: Path) -> None:
     if (result := run_in_namespace("ip", "link", "add", "type", "veth")).returncode != 0:
         pytest.skip(f"this host cannot shape a network namespace: {result.stderr}")
-    result = run_in_namespace(sys.executable, "-B", __file__, "check", tmp_path, BINARY_DIRECTORY)
-    print(result.stdout)
-    assert result.returncode == 0, result.stderr
+    run_isolated_check(tmp_path, BINARY_DIRECTORY)
 
 
 @pytest.mark.parametrize(("interfaces", "message"), [
@@ -174,5 +179,7 @@ def test_bad_interfaces_are_refused(tmp_path: Path, interfaces: list[Any], messa
 if __name__ == "__main__":
     if sys.argv[1] == "arm":
         run_arm(sys.argv[2], sys.argv[3], Path(sys.argv[4]))
+    elif sys.argv[1] == "isolate":  # For the test with the brains of a release.
+        run_isolated_check(Path(sys.argv[2]), Path(sys.argv[3]))
     else:
         check_two_interfaces(Path(sys.argv[2]), Path(sys.argv[3]))
