@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <regex>
 #include <tuple>
 
 #include "api/strict_json.h"
@@ -43,6 +44,12 @@ std::string list_character_classes(std::string_view text) {
                                                     : character);
   }
   return {classes.begin(), classes.end()};
+}
+
+// "Order 7" and "Order 1008" have one pattern.
+std::string remove_digits(std::string text) {
+  std::erase_if(text, absl::ascii_isdigit);
+  return text;
 }
 
 auto get_label_shape(std::string_view text) {
@@ -93,9 +100,8 @@ bool SummaryRowDetector::is_foreign_label(const CsvRow& row, const std::string& 
     return false;
   }
   // A row that lacks cells needs an id like that of a full row.
-  if (row.size() < first_cell_count_ &&
-      (!full_row_shapes_.contains(list_character_classes(id)) ||
-       (row.size() == 1 && !has_digit(id) && absl::ascii_isupper(id[0])))) {
+  if (row.size() < first_cell_count_ && (!full_row_shapes_.contains(list_character_classes(id)) ||
+                                         (row.size() == 1 && !has_digit(id) && !is_code(id)))) {
     return true;
   }
   if (is_code(id)) {
@@ -146,9 +152,21 @@ bool SummaryRowDetector::has_only_totals(const CsvRow& row, const std::string& i
          count_text_cells(row) < std::ssize(row) && std::ranges::all_of(row, is_text_or_sum);
 }
 
+// A footer such as "Page 1" can have the shape of "Order 7", but it has another word.
+bool SummaryRowDetector::ends_with_new_word(const CsvRow& row, const std::string& id) const {
+  static const std::regex word("[^ -@]{4}");
+  const bool has_other_text = count_text_cells(row) > (is_formatted_number(id) ? 0 : 1);
+  const std::size_t min_row_count = has_digit(id) && !is_code(id) ? 1 : 2;
+  return row_count_ + 1 == file_row_count_ && row_count_ >= min_row_count &&
+         (row.size() < first_cell_count_ || !has_other_text) &&
+         patterns_.size() * patterns_.size() <= row_count_ &&
+         !patterns_.contains(remove_digits(id)) && std::regex_search(id, word);
+}
+
 Result<> SummaryRowDetector::check_row(const CsvRow& row, const std::string& id) {
   const std::uint64_t number = parse_integer<std::uint64_t>(id).value_or(0);
-  if (is_foreign_label(row, id) || is_total_of_ids(row, number) || has_only_totals(row, id)) {
+  if (is_foreign_label(row, id) || is_total_of_ids(row, number) || has_only_totals(row, id) ||
+      ends_with_new_word(row, id)) {
     return Error{fmt::format(
         "id={} lacks the shape of the other ids, so this can be a footer, another title or a row "
         "of totals; remove that row, or pass --all-rows if every row is a task",
@@ -163,6 +181,9 @@ Result<> SummaryRowDetector::check_row(const CsvRow& row, const std::string& id)
     column.group_id_sum += number;
     column.sum += parse_amount(text);
     column.has_only_codes = column.has_only_codes && is_code(text);
+  }
+  if (row.size() >= first_cell_count_ && patterns_.size() * patterns_.size() <= file_row_count_) {
+    patterns_.insert(remove_digits(id));
   }
   ++row_count_;
   id_sum_ += number;

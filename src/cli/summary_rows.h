@@ -31,6 +31,7 @@ class SummaryRowDetector {
   [[nodiscard]] bool is_foreign_label(const CsvRow& row, const std::string& id) const;
   [[nodiscard]] bool is_total_of_ids(const CsvRow& row, std::uint64_t id);
   [[nodiscard]] bool has_only_totals(const CsvRow& row, const std::string& id);
+  [[nodiscard]] bool ends_with_new_word(const CsvRow& row, const std::string& id) const;
 
   // Of the whole file.
   std::string first_id_;
@@ -45,6 +46,8 @@ class SummaryRowDetector {
   std::uint64_t row_count_ = 0;
   std::uint64_t id_sum_ = 0;
   std::map<std::string, Column> columns_;
+  std::set<std::string>
+      patterns_;  // The ids of full rows without their digits, while they are few.
 };
 
 }  // namespace fleetbrain

@@ -98,7 +98,12 @@ def test_footer_in_any_words_is_refused(cluster: LocalCluster, tmp_path: Path) -
     files += [f"{header}Everything,,18\nSO-17,A-12,6\nSO-18,A-13,12\n",
               f"{header}SO-17,A-12,6\n10.01.2027,,\n",
               f"{header}Apple,,6\nPear,,12\nTotal,,\n",
-              f"{header}Apple,,6\nPear,,12\nFruit,,18\n"]
+              f"{header}Apple,,6\nPear,,12\nFruit,,18\n",
+              f"{header}apple,A-12,6\npear,A-13,12\ntotal,,\n",
+              f"{header}Order 7,A-12,6\nPage 1,,\n",
+              f"{header}Order 7,A-12,6\nPage 1,,\nOrder 8,A-13,12\nPage 2,,\n",
+              f"{header}ORDER-7,A-12,6\nORDER-8,A-13,12\nTOTAL-2,,18\n",
+              "id\nOrder 7\nOrder 8\nPage 1\n", "id\norder-7\norder-8\npage-1\n"]
     for text in files:
         path.write_text(text)
         assert "--all-rows" in cluster.run_command(*SUBMIT, path, expected_status=1).stderr, text
@@ -117,6 +122,16 @@ def test_ids_of_one_shape_are_accepted(cluster: LocalCluster, tmp_path: Path) ->
         path.write_text("id,payload.item,payload.quantity\n" + "".join(
             f"{task_id},{'Total' if index == 2 else 'Tea'},{index + 1}\n"
             for index, task_id in enumerate(ids)))
+        assert f"{len(ids)} new" in cluster.run_command(*SUBMIT, path).stdout
+
+
+def test_lists_of_ids_are_accepted(cluster: LocalCluster, tmp_path: Path) -> None:
+    path = tmp_path / "tasks.csv"
+    generator = random.Random(1)
+    for ids in [["A1", "A2", "B1"], ["SO-1", "SO-2", "RMA-1"], ["apple", "pear", "plum"],
+                ["Order 1", "Order 2", "Return 1", "Return 2"], ["wave-1", "rush-1"],
+                *([f"7{generator.randbytes(3).hex()}" for _ in range(count)] for count in (3, 900))]:
+        path.write_text("id\n" + "\n".join(ids))
         assert f"{len(ids)} new" in cluster.run_command(*SUBMIT, path).stdout
 
 

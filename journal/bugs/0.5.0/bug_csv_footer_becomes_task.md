@@ -16,5 +16,17 @@ or a count or a sum. `--all-rows` ends the refusal. A first pass reads all ids, 
 
 **Tests.** `tests/system/test_task_csv.py` has 67 footers and totals, and six families of valid ids. `csv_unknown_total_label_becomes_task` passes.
 
-**Cost.** A file that mixes codes with ids such as `Rush order` needs `--all-rows`. A footer with the shape of the ids cannot be told from a task:
-`Page 1` below `Order 7`, or a bare `total` below `apple`. The list of words refused the second. A file of resolutions is not checked, because a footer has no valid resolution and names no task.
+**Cost.** A file that mixes codes with ids such as `Rush order` needs `--all-rows`. A file of resolutions is not checked, because a footer has no valid resolution and names no task.
+
+## A footer with the shape of the ids
+
+`Page 1` below `Order 7` still became a task. The last row is now refused if it describes no item, the ids above it follow few patterns once their
+digits are removed, and its id has a word and a new pattern. A short row whose id is a plain word, such as `total,,`, is refused in any letter case.
+
+| Option | Verdict |
+|---|---|
+| Refuse any id whose pattern is unique | Refuses random ids, and one `RMA-4` among orders |
+| Refuse a last row with a new pattern | Refuses `A1`, `A2`, `B1`, and short hexadecimal ids by chance |
+| Also require a word of four letters, and no more patterns than the square root of the rows | Chosen. `order-1`, `order-2`, `rush-3` alone in a file now needs `--all-rows` |
+
+A file of words alone, `apple`, `pear`, `total`, has the same form as `apple`, `pear`, `plum`. Only a list of words, or refusing every such file, could stop it.
