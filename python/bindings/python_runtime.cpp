@@ -197,7 +197,8 @@ std::vector<Tensor> PythonRuntime::convert_observation(const py::dict& values,
     if (!is_constant && frames_.contains(tensor.name) && is_empty_frame(tensor)) {
       throw py::value_error("observation \"" + tensor.name + "\" is empty, expected an image");
     }
-    if (time != capture_times_s.end()) {
+    tensor.is_capture_time_estimated = time == capture_times_s.end();
+    if (!tensor.is_capture_time_estimated) {
       tensor.capture_time = convert_capture_time(time->second);
     } else if (is_image(tensor)) {
       tensor.capture_time = frames_[tensor.name].add_frame(now, value, tensor);

@@ -72,8 +72,9 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
                       : std::make_unique<Recorder>(options_.recording, robot_options,
                                                    credentials.identity.site_id,
                                                    credentials.identity.robot_id)),
-        core_(std::make_shared<const RobotOptions>(std::move(robot_options)), credentials,
-              journal_file_.get_initial_content(), random_, *this, options_.fallback),
+        robot_options_(std::make_shared<const RobotOptions>(std::move(robot_options))),
+        core_(robot_options_, credentials, journal_file_.get_initial_content(), random_, *this,
+              options_.fallback),
         status_(core_.get_session_status(read_robot_clock())) {}
 
   ~Implementation() override { std::ignore = stop_session(); }
@@ -113,6 +114,17 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
   }
 
   // nullptr if recording is off.
+  TICK_INLINE void record_motion(std::span<const double> velocities) noexcept {
+    constexpr double kMinSpeedFraction = 0.01;
+    for (std::size_t index = 0; index < velocities.size(); ++index) {
+      if (const JointSpecification& joint = robot_options_->joints[index];
+          joint.type != JointType::kGripper &&
+          std::abs(velocities[index]) > kMinSpeedFraction * joint.max_velocity) {
+        return observations_.add_motion(robot_options_->tick_period);
+      }
+    }
+  }
+
   Recorder* get_recorder() const noexcept { return recorder_.get(); }
   // Passes `is_accepted` through.
   bool handle_report(bool is_accepted, const OutcomeDetails& details) const noexcept {
@@ -301,6 +313,7 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
   SecureRandom random_{generate_secret_key()};
   std::unique_ptr<Recorder> recorder_;
   SharedPicture video_reference_;  // Of the newest request.
+  std::shared_ptr<const RobotOptions> robot_options_;
   RobotCore core_;
   ObservationPipeline observations_{options_, [this] { socket_.interrupt_wait(); }};
   std::future<Result<>> journal_write_;
@@ -361,6 +374,7 @@ TICK_CODE TickOutput RobotRuntime::compute_command(RobotTime now, const JointSta
   RobotCore& core = implementation_->get_core();
   core.prefetch_tick();
   const TickOutput output = core.compute_command(now, measured_state, tick_time);
+  implementation_->record_motion(output.command.velocities);
   if (Recorder* recorder = implementation_->get_recorder()) {
     implementation_->record_decided_outcome();
     recorder->get_buffer().add_tick(now, measured_state, output);

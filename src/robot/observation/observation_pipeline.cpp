@@ -119,7 +119,8 @@ Result<SensorFrame> ObservationPipeline::find_oldest_frame() {
       return make_image_error(tensor, "is of kVideo, which only the runtime may produce");
     }
   }
-  return frame_tracker_.find_oldest_frame(read_robot_clock(), tensors_);
+  return frame_tracker_.find_oldest_frame(read_robot_clock(), tensors_,
+                                          motion_duration_.load(std::memory_order_relaxed));
 }
 
 Result<> ObservationPipeline::check_sensors(std::size_t byte_budget) {

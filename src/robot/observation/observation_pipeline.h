@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <future>
 
 #include "fleetbrain/robot.h"
@@ -21,6 +22,12 @@ class ObservationPipeline {
         compressor_(get_image_options(options)) {}
 
   Result<> start_threads();
+
+  // The one function for the tick thread.
+  void add_motion(Duration duration) noexcept {
+    motion_duration_.store(motion_duration_.load(std::memory_order_relaxed) + duration,
+                           std::memory_order_relaxed);
+  }
 
   // See RobotEnvironment.
   bool prepare_observation(RobotTime now, const UpcomingRequest& request);
@@ -62,6 +69,7 @@ class ObservationPipeline {
 
   const RuntimeOptions& options_;
   std::function<void()> wake_session_;
+  std::atomic<Duration> motion_duration_{};
   // The job's thread owns these six while job_ is valid.
   std::vector<Tensor> tensors_;
   std::vector<Tensor> images_;

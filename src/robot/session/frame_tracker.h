@@ -22,13 +22,22 @@ bool is_empty_frame(const Tensor& tensor);
 class FrameTracker {
  public:
   // `now` was read after the tensors were stored. Fails for a capture time after it.
-  Result<SensorFrame> find_oldest_frame(RobotTime now, std::span<const Tensor> tensors);
+  // `motion_duration` is the total time for which the arm has moved.
+  Result<SensorFrame> find_oldest_frame(RobotTime now, std::span<const Tensor> tensors,
+                                        Duration motion_duration = {});
 
  private:
-  // A tensor that has been an image.
-  struct ImageRecord {
-    std::optional<std::size_t> data_hash;  // Of the newest frame without a capture time.
-    RobotTime change_time;                 // When that frame first appeared.
+  // Of a tensor's data without a measured capture time.
+  struct DataRecord {
+    // Returns the latest time at which `tensor` can have been captured.
+    RobotTime add_data(RobotTime now, const Tensor& tensor, Duration motion_duration);
+
+    bool was_image = false;
+    std::optional<std::size_t> data_hash;
+    RobotTime change_time;  // When that data first appeared.
+    Duration change_motion_duration{};
+    int change_count = 0;  // Stops once the tensor is a stream.
+    bool can_rest = false;
   };
 
   // A tensor's newest frame with a capture time in the future.
@@ -37,7 +46,7 @@ class FrameTracker {
     Duration clock_error{};
   };
 
-  std::map<std::string, ImageRecord> images_;
+  std::map<std::string, DataRecord> records_;
   std::map<std::string, FutureFrame> future_frames_;
 };
 

@@ -150,11 +150,12 @@ TEST(MotionKnownIssueTest, ReleasedJointExceedsThePlannedSpeed) {
 }
 
 // See journal/open/limit_stale_data_without_capture_time.md.
-TEST(FrameKnownIssueTest, TensorThatIsNoImageNeverAges) {
+TEST(FrameKnownIssueTest, SensorThatIsFrozenFromItsStartNeverAges) {
   FrameTracker tracker;
   const std::vector<Tensor> tensors{{"force", ElementType::kUint8, {1}, "a"}};
   ASSERT_TRUE(tracker.find_oldest_frame(RobotTime{1s}, tensors));
-  const RobotTime capture_time = tracker.find_oldest_frame(RobotTime{60s}, tensors)->capture_time;
+  const RobotTime capture_time =
+      tracker.find_oldest_frame(RobotTime{60s}, tensors, 59s)->capture_time;
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(capture_time, RobotTime{60s}) << "stale data", "stale data");
 }
 

@@ -34,6 +34,39 @@ TEST(FrameTrackerTest, ImageWithoutACaptureTimeAgesFromItsLastChange) {
   EXPECT_EQ(tracker.find_oldest_frame(RobotTime{5s}, tensors)->tensor_name, "goal");
 }
 
+TEST(FrameTrackerTest, RepeatedReadingOfAStreamAgesWhileTheArmMoves) {
+  const Tensor python_image{"wrist", kUint8, {1, 1}, "a", RobotTime::max(), true};
+  for (Tensor tensor : {Tensor{"force", kUint8, {1}, "a"}, python_image}) {
+    FrameTracker tracker;
+    const auto find_time = [&](Duration now, Duration motion_duration) {
+      return tracker.find_oldest_frame(RobotTime{now}, {&tensor, 1}, motion_duration)->capture_time;
+    };
+    for (int second = 1; second <= 10; ++second) {
+      ++tensor.data[0];
+      EXPECT_EQ(find_time(second * 1s, 5s), RobotTime::max());
+    }
+    EXPECT_EQ(find_time(20s, 5s), RobotTime::max());
+    EXPECT_EQ(find_time(30s, 7s), RobotTime{28s});
+    ++tensor.data[0];
+    EXPECT_EQ(find_time(31s, 7s), RobotTime::max());
+    EXPECT_EQ(find_time(32s, 8s), RobotTime{31s});
+    tensor.capture_time = RobotTime::max();
+    tensor.is_capture_time_estimated = false;
+    EXPECT_EQ(find_time(33s, 9s), RobotTime::max());
+  }
+}
+
+TEST(FrameTrackerTest, TensorThatRestedAtItsStartStaysValid) {
+  FrameTracker tracker;
+  Tensor pose{"item_pose", kUint8, {1}, "a"};
+  for (int index = 0; index < 100; ++index) {
+    pose.data[0] = static_cast<char>(std::clamp(index, 10, 50));
+    const Duration time = index * 100ms;
+    EXPECT_EQ(tracker.find_oldest_frame(RobotTime{time}, {&pose, 1}, time)->capture_time,
+              RobotTime::max());
+  }
+}
+
 TEST(FrameTrackerTest, RefusesAnEmptyFrameWithACaptureTimeOrAfterAnAbsence) {
   for (const std::optional<RobotTime> time : {std::optional(RobotTime{1s}), {}}) {
     for (Tensor frame : {Tensor{"wrist", kOpaque}, Tensor{"wrist", kUint8, {0, 0, 3}},

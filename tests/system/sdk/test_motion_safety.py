@@ -12,7 +12,7 @@ import pytest
 from arm_driver import run_until, run_until_cloud_control, start_runtime
 from fleetbrain.robot import CommandSource, Joint, JointType, RobotRuntime, StopCause
 from local_cluster import LocalCluster
-from toy_arm import ToyArm
+from toy_arm import BIN_POSITION, ToyArm
 
 WRIST = Joint("wrist", JointType.CONTINUOUS, max_velocity=2, max_acceleration=1)
 
@@ -100,6 +100,31 @@ def test_sensor_that_stops_publishing_stops_the_arm(cluster: LocalCluster) -> No
             runtime.set_observation({"goal": np.zeros(3), "force": np.full(6, force)})
         run_until(arm, lambda output: output.source == CommandSource.FALLBACK
                   and 'stale observation: tensor "force"' in runtime.get_status().refusal)
+
+
+class ForceSensorArm(ToyArm):
+    """Its driver returns a new array in each call, with the last reading once it has failed."""
+
+    force = 0
+    has_failed = False
+
+    def publish_observation(self) -> None:
+        self.force += not self.has_failed
+        scene = [*self.item_position, *BIN_POSITION, self.is_holding, 0.1]
+        self.runtime.set_observation(
+            {"scene": np.array(scene, np.float32), "force": np.full(6, self.force)})
+
+
+def test_driver_that_repeats_its_last_reading_stops_the_arm(cluster: LocalCluster) -> None:
+    with start_runtime(cluster) as runtime:
+        arm = ForceSensorArm(runtime)
+        cluster.run_command("task", "submit", "north", "a")
+        run_until(arm, lambda _: runtime.get_status().counters.request_count > 20)
+        arm.has_failed = True
+        run_until(arm, lambda output: output.source == CommandSource.FALLBACK
+                  and 'stale observation: tensor "force"' in runtime.get_status().refusal)
+        arm.has_failed = False
+        run_until_cloud_control(arm)
 
 
 def list_descriptors() -> set[str]:
