@@ -60,7 +60,10 @@ export async function fetchJson(path, parameters, requestBody = null) {
     const response = await fetch(`v1/${path}?${query}`, {
       method: requestBody === null ? "GET" : "POST",
       body: requestBody && JSON.stringify(requestBody),
-      headers: { Authorization: `Bearer ${token}` },
+      headers: {
+        Authorization: `Bearer ${token}`,
+        ...requestBody && { "Idempotency-Key": crypto.getRandomValues(new Uint32Array(4)).join() },
+      },
       cache: "no-store",
       signal: controller.signal,
     });

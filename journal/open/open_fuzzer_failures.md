@@ -54,10 +54,11 @@ Tasks with labels that starve on a full brain are [fixed](../bugs/0.4.0/bug_labe
 
 `consumer_rereads_events_690.toml` was run with the seeds 690 and 1 to 30.
 
-- **P3 on seeds 12, 16 and 26:** a task was picked, and the event feed lacks that. Seed 12 is a [false finding](../decisions/testing/retention_fuzzing.md#found): the reinstatement discarded
-  the pick and its purge, the arm restarted on an older journal, and the operator accepted it by name. The other two were not traced.
-- **P4 on seeds 690 and 18:** 39 and 35 tasks stay open after the faults. In the first, an expected failure, each of two later elections
-  [starts another hold](../bugs/0.4.0/bug_reinstatement_mark_spreads.md), which the simulated operator does not resume.
+- **P3 on seeds 12, 16 and 26:** a task was picked, and the event feed lacks that. All three are one [false finding](../decisions/testing/retention_fuzzing.md#found), traced on commit 81b2a38d.
+  On seed 16, `task-41` was submitted at 20 s, picked at 30.3 s and purged at 30.9 s. On seed 26, `task-39` was submitted at 19.9 s, picked at 24.8 s and purged at 26.7 s. At 31 s
+  the reinstatement discarded all that, at 32.9 s every arm restarted on an older journal, and the operator accepted them by name. The final read finds no task.
+  The checker took the discarded purge for a final state, which it no longer does.
+- **P4 on seeds 690 and 18:** later elections [started further holds](../bugs/0.4.0/bug_reinstatement_mark_spreads.md), which is fixed.
 
 ## Scenarios
 

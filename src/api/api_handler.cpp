@@ -160,14 +160,10 @@ Result<> add_audit_entry(const Route& route, RouteRequest& request) {
   return {};
 }
 
-// The id covers the whole request, so a key that is reused for another request suppresses nothing.
-std::string compute_write_id(const RouteRequest& request) {
+// The hash covers the whole request, so a key that is reused for another one suppresses nothing.
+std::string hash_request(const RouteRequest& request, std::string_view key) {
   constexpr std::size_t kWriteIdBytes = 16;
   const HttpRequest& http = request.http;
-  const std::string_view key = find_header(http.headers, kIdempotencyKeyHeader).value_or("");
-  if (key.empty()) {
-    return {};
-  }
   const std::string text =
       fmt::format("{}\n{}\n{}\n{}", key, request.token != nullptr ? request.token->name : "",
                   http.target, http.body);
@@ -179,10 +175,11 @@ std::string compute_write_id(const RouteRequest& request) {
 Result<> run_route(const Route& route, RouteRequest& request, const HttpCallback& callback) {
   if (!route.action.empty()) {
     RETURN_IF_ERROR(add_audit_entry(route, request));
-    request.write_id = compute_write_id(request);
+    const auto key = find_header(request.http.headers, kIdempotencyKeyHeader).value_or("");
+    (key.empty() ? request.content_hash : request.write_id) = hash_request(request, key);
     // Its client may have timed out and moved on, although the connection is open.
     if (constexpr Duration kMaxKeylessAge = 1s;
-        request.write_id.empty() && request.http.unread_time > kMaxKeylessAge) {
+        key.empty() && request.http.unread_time > kMaxKeylessAge) {
       callback(request.now, make_problem_response(429, "this server read the request too late"));
       return {};
     }

@@ -24,7 +24,9 @@ struct RouteRequest {
   const SiteConfig* site = nullptr;
   const ApiToken* token = nullptr;               // Set if the route has a role.
   std::optional<proto::AuditEntry> audit_entry;  // Set if the route has an action.
-  std::string write_id;  // Set if the route has an action, and the request an Idempotency-Key.
+  // If the route has an action, the first is set with an Idempotency-Key, and the second without.
+  std::string write_id;
+  std::string content_hash;
 };
 
 // Either returns an Error, which becomes a 400 response, or arranges for `callback` to run once.

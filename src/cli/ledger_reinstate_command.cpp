@@ -19,7 +19,7 @@ Result<> run_ledger_reinstate(const GlobalOptions& options, const LedgerArgument
   RETURN_IF_ERROR(lock);
   RETURN_IF_ERROR(reinstate_store(lock->get_pinned_path(), site->id, arguments.store_number,
                                   [&](std::unique_ptr<KeyValueStore> store) {
-                                    ReplicaStore(std::move(store), *site).set_reinstated(true);
+                                    ReplicaStore(std::move(store), *site).mark_reinstated();
                                   }));
   print_outcome(options, {{"store", arguments.store_number}},
                 fmt::format("Reinstated store {} of {}. Any store that it replaced is quarantined.",

@@ -208,8 +208,8 @@ class BrainServer {
       add_action_route(is_draining ? "drain" : "resume",
                        [this, is_draining](const RouteRequest& request,
                                            const HttpCallback& callback) -> Result<> {
-                         callback(request.now, render_action_result(drain_->set_draining(
-                                                   is_draining, request.write_id)));
+                         callback(request.now, render_action_result(
+                                                   drain_->handle_request(is_draining, request)));
                          return {};
                        });
     }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "ledger/state/keyless_writes.h"
 #include "support/common/check.h"
 #include "support/logging/log.h"
 
@@ -21,29 +22,35 @@ DrainController::DrainController(EventLoop& loop, ChunkService& chunks, LedgerSe
       http_(http),
       timer_(loop, [this](BrainTime now) { continue_shutdown(now); }) {}
 
-Result<> DrainController::set_draining(bool is_draining, const std::string& write_id) {
-  if (std::ranges::count(write_ids_, write_id) > 0) {
+Result<> DrainController::handle_request(bool is_draining, const RouteRequest& request) {
+  const std::string& write_id = request.write_id.empty() ? request.content_hash : request.write_id;
+  const auto previous = std::ranges::find(writes_, write_id, &decltype(writes_)::value_type::first);
+  if (previous != writes_.end() && !request.write_id.empty()) {
     return {};
+  }
+  if (previous != writes_.end() && request.now - previous->second < kMaxCopyDelay &&
+      is_draining != drain_start_time_.has_value()) {
+    return Error{kPossibleCopyMessage};
   }
   if (!is_draining && is_shutting_down()) {
     return Error{"the brain has received SIGTERM and is stopping"};
   }
-  if (!write_id.empty()) {
-    write_ids_.push_back(write_id);
-  }
-  if (write_ids_.size() > kMaxDrainWriteIdCount) {
-    write_ids_.pop_front();
-  }
+  writes_.emplace_front(write_id, request.now);
+  writes_.resize(std::min(writes_.size(), kMaxDrainWriteIdCount));
+  set_draining(is_draining);
+  return {};
+}
+
+void DrainController::set_draining(bool is_draining) {
   chunks_.set_draining(is_draining);
   drain_start_time_ =
       is_draining ? std::optional(drain_start_time_.value_or(read_brain_clock())) : std::nullopt;
   log_event(LogLevel::kInfo, is_draining ? "draining" : "resumed",
             {{"robot_count", static_cast<std::int64_t>(chunks_.get_status().robot_count)}});
-  return {};
 }
 
 void DrainController::start_shutdown(Duration drain_timeout) {
-  CHECK(set_draining(true));
+  set_draining(true);
   const BrainTime now = read_brain_clock();
   shutdown_.emplace(*drain_start_time_, now + drain_timeout);
   continue_shutdown(now);

@@ -109,6 +109,13 @@ TEST_F(TakeoverTest, RobotKeepsItsTakeoverThroughARestore) {
   EXPECT_FALSE(reply.has_active_grant());
 }
 
+TEST_F(TakeoverTest, RobotThatIsTakenOverDoesNotBootBeforeVersion5) {
+  TestSite old_site(*site.config, kLedgerVersion4);
+  proto::LedgerRequest request = robot.make_boot_request('b', 0);
+  request.mutable_robot_call()->mutable_boot_request()->set_is_taken_over(true);
+  EXPECT_EQ(old_site.call_ledger(request).error_message(), "a takeover needs ledger_version=5");
+}
+
 TEST_F(TakeoverTest, NeedsAKnownRobotWithANewSdk) {
   EXPECT_EQ(change_takeover(TakeoverRequest::ACTION_START, "a", 2),
             LedgerResponse::STATUS_CONFLICT);

@@ -8,5 +8,8 @@
 - **Failed attempt:** clearing the mark when a replica joins a later range of terms. It fixed 812, but in 4015 the range was the same.
 - **Test:** `tests/sim/virtual/regressions/reinstatement_mark_spreads_812.toml`.
 - **Cost:** none. A disk that is rolled back to a marked store can still cause a hold, which `ledger resume` ends.
-- **Open:** in the regression scenario `consumer_rereads_events_690.toml`, which is expected to fail, elections within 6 s of a reinstatement start two
-  more generations, and the simulated operator does not resume again. Which replica kept the mark was not traced.
+- **Fixed in 0.5.0:** elections soon after a reinstatement still started further holds, in 12 of 80 seeds of `consumer_rereads_events_690.toml`, up to six each.
+  The mark was a flag that only a later command cleared, so any replica that applied none passed it on at each election. It now carries its store's term, and the
+  ledger stores the term in which it last started a generation for a reinstatement. An older mark starts nothing, whoever holds it. 0 of 120 seeds remain.
+  Test: `OldReplicaTest.EachReinstatementStartsOneGeneration`. A mark of 0.4.0, or a site below ledger version 5, behaves as before.
+- **Rejected:** ignoring the mark of a sender whose log is behind, which loses the hold if only a lagging store is reinstated. A time in place of the term, which a slow clock would void. Which replica kept the mark was not traced.

@@ -23,7 +23,8 @@ a round trip old. The result is an ordinary chunk: it expires with its observati
 After a stop the targets are the rest position, so a late command for one joint does not resume another's motion.
 
 Only a grant of a higher epoch ends a takeover on the robot. A reply that merely lacks the takeover could come from a restored ledger, so the robot's
-next boot request states it. A robot that reboots after a restore has nothing to state: the takeover is not in its journal.
+next boot request states it. The statement comes from its journal, so it outlasts a reboot, and the operator sees the robot only once that write has ended. A failed write
+does not block the operator, because an arm with a broken disk may be the one that needs help. A leader below ledger version 5 refuses such a boot, since it would drop the statement.
 
 The `session` that tells two operators apart is kept out of the audit log and the robot's status.
 
@@ -35,4 +36,6 @@ The `session` that tells two operators apart is kept out of the audit log and th
 
 A system test on a loaded host found that the operator's last chunk ran on after the release, into the next task. A release now ends it.
 
-The fuzzer draws no takeover together with a restore; `TakeoverTest` covers that.
+The fuzzer starts a takeover up to 3 s before a restore, a forced recovery or a reinstatement. A reset can bring back a takeover that has ended, so the simulated
+operator then releases the robot again, and P4 counts from that release. The checker accepts the policy's return only if both copies can be lost: a reset, and a restart
+with a journal that is lost, old or failing (seed 7100132 with both stages forced on).

@@ -41,3 +41,17 @@ number, lose its mount, and pass the check. The default's check ignores other br
 in a shared directory reloads the model, which failed one run in five of the new test beside other tests.
 
 A child process tries a mount first, because Ubuntu 24.04 is documented to allow the namespace and deny its capabilities. That host was not tested.
+
+## The second of exposure cannot be closed for free
+
+A worker has the brain's user, and a file that appears in a directory that it shares is readable from its creation. Nothing marks it as a secret before that.
+So either the directory of the configuration is frozen, or new secrets in it are readable until the worker stops.
+
+| Option | Verdict |
+|---|---|
+| Freeze by default, and delete the masks | Built and run: 8 of the first 25 cases of `tests/cases/policy` failed, mostly because a file that their policy writes or awaits beside the configuration never appeared. Users' policies of 0.4.0 may do the same |
+| Wake the supervisor by inotify | Not built. It shortens the race, but a policy that wants the key uses inotify too |
+| Check each `open` by a seccomp notification | Not built. The key can appear between the check and the call |
+| Landlock without the right to read later files | Not built. Rights are inherited from ancestors, so it would also deny new files in `/tmp` and `$HOME` |
+
+The systemd unit and containers without user namespaces are frozen already. `secret add` and `token` write inside the hidden directory, and expose nothing.

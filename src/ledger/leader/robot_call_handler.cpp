@@ -168,9 +168,12 @@ void RobotCallHandler::handle_boot(BrainTime now, const proto::RobotCall& call,
     return callback(now, make_boot_response(call));
   }
   const std::string& pool = call.boot_request().pool();
-  if (!pool.empty() && context_.commands.get_ledger_version() < kLedgerVersion5) {
+  // A restored backup can have an earlier version, until the leader has heard from every member.
+  if ((!pool.empty() || call.boot_request().is_taken_over()) &&
+      context_.commands.get_ledger_version() < kLedgerVersion5) {
+    const std::string cause = pool.empty() ? "a takeover" : "pool=" + pool;
     return callback(now, make_error_response(LedgerResponse::STATUS_CONFLICT,
-                                             fmt::format("pool={} needs ledger_version=5", pool)));
+                                             cause + " needs ledger_version=5"));
   }
   context_.placement.set_robot_pool(now, robot_id, pool);
   rollouts_.set_version_goal(now, robot_id, pool, /*task=*/nullptr);

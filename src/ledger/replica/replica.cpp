@@ -76,7 +76,7 @@ void Replica::handle_item(BrainTime now, BrainId sender_id, proto::PeerItem& ite
         raft_.get_status(now).last_position.index > 0 &&
         raft::get_generation(item.raft_message().term()) ==
             raft::get_generation(raft_.get_term())) {
-      store_.set_reinstated(true);
+      store_.mark_reinstated(item.has_reinstated_term() ? item.reinstated_term() : UINT64_MAX);
     }
     modify_raft().handle_message(now, std::move(*item.mutable_raft_message()));
   } else if (item.has_snapshot_request()) {
@@ -151,7 +151,8 @@ void Replica::choose_history(BrainTime now, const proto::AdminRequest::ChooseHis
     raft.discard_log(now);
   } else if (choice.starts_generation() && has_data() &&
              raft.get_role() == raft::Role::kRecovering) {
-    store_.set_reinstated(true);  // The other history can have run tasks that are queued here.
+    // The other history can have run tasks that are queued here.
+    store_.mark_reinstated(raft.get_term());
   }
 }
 
@@ -211,7 +212,10 @@ void Replica::process_output(BrainTime now) {
     const BrainId receiver_id{message.receiver_id()};
     proto::PeerItem& item = context_.outbox.add_item(receiver_id, site_id_);
     *item.mutable_raft_message() = std::move(message);
-    item.set_is_reinstated(store_.is_reinstated());
+    if (const std::optional<raft::Term> term = store_.get_reinstated_term()) {
+      item.set_is_reinstated(true);
+      item.set_reinstated_term(*term);
+    }
   }
   if (output_.write) {
     store_.store_write(*output_.write);

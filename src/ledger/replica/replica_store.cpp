@@ -80,10 +80,28 @@ void ReplicaStore::require_version(std::uint32_t ledger_version) {
   }
 }
 
-void ReplicaStore::set_reinstated(bool is_reinstated) {
-  if (is_reinstated != identity_.is_reinstated()) {
+std::optional<raft::Term> ReplicaStore::get_reinstated_term() const {
+  if (!identity_.is_reinstated()) {
+    return std::nullopt;
+  }
+  return identity_.has_reinstated_term() ? identity_.reinstated_term() : UINT64_MAX;
+}
+
+void ReplicaStore::mark_reinstated(std::optional<raft::Term> term) {
+  const raft::Term new_term = term ? *term : load_stored_state().hard_state.term();
+  if (new_term > get_reinstated_term()) {
     require_version(kLedgerVersion3);
-    identity_.set_is_reinstated(is_reinstated);
+    identity_.set_is_reinstated(true);
+    identity_.set_reinstated_term(new_term);
+    write_identity();
+    store_->sync_now();
+  }
+}
+
+void ReplicaStore::clear_reinstatement() {
+  if (identity_.is_reinstated()) {
+    identity_.clear_is_reinstated();
+    identity_.clear_reinstated_term();
     write_identity();
     store_->sync_now();
   }

@@ -33,9 +33,11 @@ class ReplicaStore : public raft::LogReader, public StateStore {
   // store. Throws if it exceeds `max_ledger_version`.
   void require_version(std::uint32_t ledger_version);
 
-  [[nodiscard]] bool is_reinstated() const { return identity_.is_reinstated(); }
-  // Durably changes StoreIdentity.is_reinstated.
-  void set_reinstated(bool is_reinstated);
+  // StoreIdentity.reinstated_term; std::nullopt without the mark of a reinstatement.
+  [[nodiscard]] std::optional<raft::Term> get_reinstated_term() const;
+  // Each changes the mark durably. The default of `term` is the stored one. A mark's never falls.
+  void mark_reinstated(std::optional<raft::Term> term = std::nullopt);
+  void clear_reinstatement();
 
   [[nodiscard]] raft::StoredState load_stored_state();
   // False until a bootstrap, a snapshot or a log entry has been written.

@@ -157,8 +157,14 @@ void ServiceHost::begin_term(BrainTime now) {
   }
 }
 
+// A replica that applies no later command keeps its mark, and passes it on at each election.
+bool ServiceHost::has_new_reinstatement() const {
+  return store_.get_reinstated_term() >=
+         service_.get_state().get_history().get_record().reinstatement_term();
+}
+
 bool ServiceHost::is_generation_due() const {
-  return store_.is_reinstated() ||
+  return has_new_reinstatement() ||
          precedes_term_generation(service_.get_state(), raft::get_generation(raft_.get_term()));
 }
 
@@ -176,7 +182,8 @@ void ServiceHost::propose_generation(BrainTime now) {
   const SiteState& state = service_.get_state();
   proto::GenerationStart start;
   *start.mutable_record() = std::move(*record);
-  start.set_is_reinstated(store_.is_reinstated());
+  start.set_is_reinstated(has_new_reinstatement());
+  start.set_term(*leading_term_);
   start.set_term_generation(raft::get_generation(*leading_term_));
   // The history that a reinstatement replaces can have started at any time until now.
   const std::uint32_t clock_generation =
@@ -284,7 +291,7 @@ void ServiceHost::apply_entry(BrainTime now, const raft::Entry& entry) {
   if (entry.term() == raft_.get_term() && raft_.get_leader_id()) {
     // This term's leader has started a generation, or was elected without a reinstated store.
     // Without a leader, a recovery is copying the entries of the store's last term.
-    store_.set_reinstated(false);
+    store_.clear_reinstatement();
   }
   ++context_.counters.applied_command_count;
   if (!sent_proposals_.empty() &&

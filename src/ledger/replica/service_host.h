@@ -54,6 +54,7 @@ class ServiceHost : public SiteHost {
   };
 
   void begin_term(BrainTime now);
+  [[nodiscard]] bool has_new_reinstatement() const;
   [[nodiscard]] bool is_generation_due() const;
   void propose_generation(BrainTime now);
   void start_service(BrainTime now);

@@ -64,6 +64,7 @@ void begin_hold(TaskTransaction& transaction, const proto::GenerationStart& star
   }
   if (start.is_reinstated()) {
     site.mutable_hold()->set_is_reinstated(true);
+    site.set_reinstatement_term(transaction.has_version_5() ? start.term() : 0);
   }
   if (site.max_permit_duration_ns() == 0) {
     site.set_erased_permit_duration_ns(kMaxLegacyPermitDuration.count());

@@ -87,6 +87,12 @@ void PermitCoverage::add_ledger_id(std::uint64_t ledger_id) {
   }
 }
 
+void PermitCoverage::set_taken_over(bool is_taken_over) {
+  if (is_taken_over != record_.is_taken_over()) {
+    modify_record().set_is_taken_over(is_taken_over);
+  }
+}
+
 void PermitCoverage::add_assignment_position(proto::Outcome& outcome) const {
   if (record_.has_request_position() && may_have_moved_item(outcome) &&
       !outcome.has_assignment_position() && outcome.feed_positions().empty()) {
@@ -110,6 +116,7 @@ proto::LedgerPosition PermitCoverage::get_known_position(
 void PermitCoverage::fill_boot_request(proto::BootRequest& request) const {
   request.set_sdk_version(FLEETBRAIN_SDK_VERSION);
   request.set_journal_boot_count(record_.last_boot_count());
+  request.set_is_taken_over(record_.is_taken_over());
 }
 
 void PermitCoverage::handle_accepted_boot(const proto::BootReply& reply) {
@@ -143,6 +150,7 @@ void PermitCoverage::fill_sync_request(proto::SyncRequest& request) const {
     request.mutable_coverage()->clear_owner();
     request.mutable_coverage()->clear_permit_ranges();
     request.mutable_coverage()->clear_dropped_position();
+    request.mutable_coverage()->clear_is_taken_over();
     if (!record_.has_open_attempt()) {
       request.mutable_coverage()->clear_request_position();
     }

@@ -29,6 +29,7 @@ class PermitCoverage {
                     const proto::LedgerPosition& position);
   void close_attempt();
   void add_ledger_id(std::uint64_t ledger_id);
+  void set_taken_over(bool is_taken_over);
 
   // For an outcome from before the restart. The journal may be an old copy, and the position lets
   // the ledger tell a purged attempt from an erased one.

@@ -344,7 +344,6 @@ void LedgerSession::handle_timeout(RobotTime now) {
   if (is_booting()) {
     journal_.get_coverage().fill_boot_request(*message.mutable_boot_request());
     message.mutable_boot_request()->set_nonce(boot_nonce_);
-    message.mutable_boot_request()->set_is_taken_over(operator_.is_active());
     message.mutable_boot_request()->set_labels(*make_label_set(context_.options.labels));
     message.mutable_boot_request()->set_pool(context_.pool);
     message.mutable_boot_request()->set_expected_boot_count(expected_boot_count_.value);

@@ -67,7 +67,7 @@ class LedgerSession {
   SecureRandom& secure_random_;
   Random random_;
   LedgerRouter router_;
-  OperatorSession operator_{context_, chunks_};
+  OperatorSession operator_{context_, chunks_, journal_};
   InterfaceSelector interfaces_{context_, chunks_, router_, secure_random_};
 
   std::string boot_nonce_;  // Empty unless a boot request is in progress.

@@ -20,6 +20,7 @@ constexpr int kCommandLeadTickCount = 2;
 void OperatorSession::handle_takeover(RobotTime now, Epoch epoch) {
   unanswered_time_ = RobotTime::max();
   const bool is_new = context_.leases.start_takeover(epoch);
+  journal_.get_coverage().set_taken_over(is_active());
   const bool was_active =
       context_.shared.is_taken_over.exchange(is_active(), std::memory_order_relaxed);
   if (is_new) {
@@ -32,11 +33,18 @@ void OperatorSession::handle_takeover(RobotTime now, Epoch epoch) {
     command_sequence_ = {};
     refusal_.clear();
     next_observation_time_ = now;
+    was_journaled_ = false;
   }
 }
 
+bool OperatorSession::is_journaled() const {
+  return is_active() && (was_journaled_ || journal_.has_failed() ||
+                         (journal_.is_synced() && !journal_.get_coverage().is_modified()));
+}
+
 bool OperatorSession::prepare_observation(RobotTime now) {
-  if (!is_active()) {
+  was_journaled_ = is_journaled();
+  if (!was_journaled_) {
     return false;
   }
   scene_version_ = context_.shared.scene_version.load(std::memory_order_acquire);

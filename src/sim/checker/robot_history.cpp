@@ -192,6 +192,19 @@ void RobotHistory::index_link_faults() {
       degraded_times.add_interval(applied.interval);
     }
   }
+  // The ledger has shown the operator a takeover that the preceding reset brought back.
+  for (const TakeoverEvent& event : events.takeovers) {
+    std::optional<Duration> reset_time;
+    for (const AppliedFault& applied : context.faults) {
+      if (is_ledger_reset(*applied.fault) && applied.fault->site == identity.site &&
+          applied.interval.start < event.time) {
+        reset_time = std::max(reset_time, std::optional(applied.interval.start));
+      }
+    }
+    if (reset_time && event.step == TakeoverStep::kLateRelease) {
+      degraded_times.add_interval({*reset_time, event.time});
+    }
+  }
 }
 
 void RobotHistory::index_boots() {

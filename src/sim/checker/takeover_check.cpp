@@ -44,6 +44,24 @@ void check_operator_chunk(const RobotHistory& robot, const TickRunEvent& run, Du
   }
 }
 
+// Whether both copies of a takeover that the robot confirmed at times.start can be lost by
+// times.end: the ledger's by a reset, and the robot's by a restart with an unreliable journal.
+bool may_have_lost_takeover(const RobotHistory& robot, Interval times) {
+  bool has_reset = false;
+  bool is_journal_unreliable = robot.context.scenario->virtual_time.journal_failure_fraction > 0;
+  for (const AppliedFault& applied : robot.context.faults) {
+    if (applied.interval.start < times.end && applied.interval.end > times.start) {
+      has_reset |= is_ledger_reset(*applied.fault) && applied.fault->site == robot.identity.site;
+      is_journal_unreliable |=
+          applied.fault->disk != DiskState::kKeep && applied.includes_robot(robot.robot);
+    }
+  }
+  return has_reset && is_journal_unreliable &&
+         std::ranges::any_of(robot.events.power_ons, [&](const PowerOnEvent& event) {
+           return event.time >= times.start && event.time < times.end;
+         });
+}
+
 }  // namespace
 
 void check_takeovers(const RobotHistory& robot, Totals& totals) {
@@ -52,6 +70,7 @@ void check_takeovers(const RobotHistory& robot, Totals& totals) {
   }
   auto event = robot.events.takeovers.begin();
   std::uint64_t confirmed_epoch = 0;  // Of the newest takeover that the robot has confirmed.
+  Duration confirmation_time{};       // Of the first one since a release.
   std::size_t release_count = 0;
   std::size_t awaited_release_count = 0;  // Those that precede the policy's next chunk.
   for (const TickRunEvent& run : robot.events.tick_runs) {
@@ -60,6 +79,7 @@ void check_takeovers(const RobotHistory& robot, Totals& totals) {
       release_count += event->step == TakeoverStep::kRelease ? 1 : 0;
       if (event->step == TakeoverStep::kObservation && event->epoch > confirmed_epoch) {
         confirmed_epoch = event->epoch;
+        confirmation_time = release_count < awaited_release_count ? confirmation_time : event->time;
         // The robot can learn of a takeover after the operator has asked to end it.
         awaited_release_count =
             std::ranges::count_if(robot.context.faults, [&](const auto& applied) {
@@ -72,7 +92,9 @@ void check_takeovers(const RobotHistory& robot, Totals& totals) {
       continue;
     }
     const bool is_of_operator = robot.is_takeover_epoch(run.epoch);
-    if (run.epoch < confirmed_epoch || (!is_of_operator && release_count < awaited_release_count)) {
+    if (run.epoch < confirmed_epoch ||
+        (!is_of_operator && release_count < awaited_release_count &&
+         !may_have_lost_takeover(robot, {confirmation_time, last_time}))) {
       robot.report_violation(
           totals, last_time, "P6",
           fmt::format("a chunk of epoch={} ran while an operator held the robot under epoch={}",

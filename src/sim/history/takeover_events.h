@@ -12,8 +12,9 @@ enum class TakeoverStep : std::uint8_t {
   kObservation,  // The robot sent one. The time is its observation time.
   kCommand,      // An authentic command arrived, before any validation.
   kRelease,      // An operator first asked to end the takeover. It has no epoch or sequence.
+  kLateRelease,  // The request to end one that a ledger reset had brought back got its response.
 };
-BOOST_DESCRIBE_ENUM(TakeoverStep, kObservation, kCommand, kRelease)
+BOOST_DESCRIBE_ENUM(TakeoverStep, kObservation, kCommand, kRelease, kLateRelease)
 
 struct TakeoverEvent {
   Duration time{};

@@ -105,9 +105,11 @@ Procedure LedgerProcedures::plan_member_change(std::size_t member_count) {
 ProcedureStep LedgerProcedures::request_members(const BrainList& members) {
   return context_.repeat_request(
       site_,
-      [=] {
-        return OperatorRequest{"/ledger/members",
-                               {{"members", members}, {"accept_no_fault_tolerance", true}}};
+      [this, members] {
+        // The reason tells the request from a delayed copy of an earlier one.
+        return OperatorRequest{
+            "/ledger/members?reason=" + std::to_string(context_.get_time() / 1ms),
+            {{"members", members}, {"accept_no_fault_tolerance", true}}};
       },
       [this](const HttpResponse& response) {
         if (response.status == 202) {
@@ -250,7 +252,7 @@ bool LedgerProcedures::reinstate_store(std::uint32_t brain, const DiskImage::Tab
   disk.replace_store(SiteId{site_}, store);
   try {
     ReplicaStore(disk.open_store(SiteId{site_}), context_.ledger.get_config(brain)->sites[site_])
-        .set_reinstated(true);
+        .mark_reinstated();
   } catch (const StorageFailure&) {
     return false;
   }

@@ -80,10 +80,11 @@ class TakeoverPlanner {
   }
 
   // For a session that another one has replaced. A deposed leader can accept its step, but has no
-  // observation for it.
+  // observation for it. A reset can erase the replacement, or the robot.
   ProcedureStep expect_refusal() {
+    const bool has_reset = std::ranges::any_of(context_.scenario.faults, is_ledger_reset);
     return post_until("/step", {{"session", get_session()}},
-                      [](int status) { return status == 409; });
+                      [has_reset](int status) { return status == 409 || has_reset; });
   }
 
   // The gripper only closes, because the arm must not drop an item.
@@ -127,6 +128,26 @@ class TakeoverPlanner {
 
 Procedure plan_takeover(OperatorContext& context, std::uint32_t fault_index) {
   return TakeoverPlanner(context, fault_index).plan_procedure();
+}
+
+Procedure plan_late_release(OperatorContext& context, std::uint32_t fault_index) {
+  const std::uint32_t robot = context.fleet.get_fault_robots(fault_index).front();
+  const RobotLocation location = context.fleet.get_location(robot);
+  const OperatorRequest read{fmt::format("/robots/{}", location.robot_id), nullptr};
+  const auto request = std::make_shared<OperatorRequest>(read);
+  return {context.repeat_request(
+      location.site, [request] { return *request; },
+      [=, &context](const HttpResponse& response) {
+        if (!std::exchange(*request, read).body.is_null()) {
+          context.history.record_event(
+              TakeoverEvent{context.get_time(), robot, TakeoverStep::kLateRelease});
+        } else if (response.status == 200 && !json::parse(response.body).at("takeover").is_null()) {
+          // The reason tells the request from a delayed copy of an earlier one.
+          *request = {fmt::format("{}/takeover/end?reason={}", read.path, context.get_time() / 1ms),
+                      json::object()};
+        }
+        return false;
+      })};
 }
 
 }  // namespace fleetbrain::sim

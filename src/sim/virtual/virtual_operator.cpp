@@ -99,6 +99,9 @@ std::vector<std::uint32_t> VirtualOperator::advance_procedures() {
         std::ranges::move(plan_resumption(context_, fault.site),
                           std::back_inserter(resumptions_[fault.site]));
         history_choices_.try_emplace(fault.site);
+      } else if (fault.kind == FaultKind::kRobotTakeover &&
+                 std::ranges::any_of(context_.scenario.faults, is_ledger_reset)) {
+        late_releases_[fault_index] = plan_late_release(context_, fault_index);
       }
     }
   }
@@ -109,8 +112,10 @@ std::vector<std::uint32_t> VirtualOperator::advance_procedures() {
       procedure = plan_history_choice(context_, site);
     }
   }
-  for (auto& entry : resumptions_) {
-    advance_procedure(entry.second);
+  for (auto* procedures : {&resumptions_, &late_releases_}) {
+    for (auto& entry : *procedures) {
+      advance_procedure(entry.second);
+    }
   }
   for (auto* procedures : {&procedures_, &resumptions_}) {
     std::erase_if(*procedures, [](const auto& entry) { return entry.second.empty(); });

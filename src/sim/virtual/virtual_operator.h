@@ -46,6 +46,7 @@ class VirtualOperator {
   // By site. They follow their faults, because robots need no resume to regain cloud control.
   std::map<std::uint32_t, Procedure> resumptions_;
   std::map<std::uint32_t, Procedure> history_choices_;  // By site, from its first recovery on.
+  std::map<std::uint32_t, Procedure> late_releases_;    // By fault.
 };
 
 }  // namespace fleetbrain::sim

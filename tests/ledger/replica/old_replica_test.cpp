@@ -3,6 +3,7 @@
 
 #include "ledger/numbering/generation.h"
 #include "ledger/replica/offline.h"
+#include "ledger/replica/replica_store.h"
 #include "ledger/replica/test_cluster.h"
 
 namespace fleetbrain {
@@ -59,6 +60,36 @@ TEST(OldReplicaTest, ARestartWaitsOnlyForSilentBrainsAndNotForLong) {
     EXPECT_EQ(cluster.find_leader().has_value(), !has_silent_brain);
     cluster.run_for(400ms);
     EXPECT_TRUE(cluster.find_leader());
+  }
+}
+
+TEST(OldReplicaTest, EachReinstatementStartsOneGeneration) {
+  TestCluster cluster({.brain_count = 3});
+  cluster.bootstrap_disks();
+  cluster.start_brains();
+  submit_tasks(cluster, 0, "task-", 3);
+  const auto kill_brains = [&] {
+    for (const std::uint32_t index : {0, 1, 2}) {
+      cluster.kill_brain(index);
+    }
+  };
+  const auto count_generations_after_start = [&] {
+    cluster.start_brains();
+    cluster.run_for(10s);
+    EXPECT_TRUE(cluster.is_converged());
+    return std::ranges::count_if(cluster.warnings, [](const std::string& line) {
+      return line.find("starting generation") != std::string::npos;
+    });
+  };
+  for (int count = 1; count <= 2; ++count) {
+    kill_brains();
+    ReplicaStore(cluster.get_disk(2).open_store(TestCluster::kSiteId), cluster.get_site())
+        .mark_reinstated();
+    const std::function<void()> restore_marked_disk = cluster.save_disk(2);
+    EXPECT_EQ(count_generations_after_start(), count);
+    kill_brains();
+    restore_marked_disk();
+    EXPECT_EQ(count_generations_after_start(), count);
   }
 }
 

@@ -47,6 +47,20 @@ class RobotTakeoverTest : public RobotFixture {
   proto::OperatorObservation observation;
 };
 
+TEST_F(RobotTakeoverTest, BootAfterARestartStatesATakeoverUntilItsRelease) {
+  const auto reboot_and_get_statement = [this] {
+    cluster.modify_sync_reply = nullptr;
+    cluster.reboot_robot();
+    cluster.sent_messages.clear();
+    EXPECT_TRUE(cluster.run_until([&] { return !cluster.sent_messages.empty(); }));
+    return cluster.sent_messages.at(0).message.boot_request().is_taken_over();
+  };
+  take_over_robot();
+  EXPECT_TRUE(reboot_and_get_statement());
+  cluster.run_for(1s);  // The boot's reply has a grant.
+  EXPECT_FALSE(reboot_and_get_statement());
+}
+
 TEST_F(RobotTakeoverTest, FencesTheOwnerAndTheStandbyUntilAHigherGrant) {
   const proto::Grant earlier_grant = cluster.issue_grant(2);
   take_over_robot();
