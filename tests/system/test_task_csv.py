@@ -130,7 +130,7 @@ def test_lists_of_ids_are_accepted(cluster: LocalCluster, tmp_path: Path) -> Non
     generator = random.Random(1)
     for ids in [["A1", "A2", "B1"], ["SO-1", "SO-2", "RMA-1"], ["apple", "pear", "plum"],
                 ["Order 1", "Order 2", "Return 1", "Return 2"], ["wave-1", "rush-1"],
-                *([f"7{generator.randbytes(3).hex()}" for _ in range(count)] for count in (3, 900))]:
+                *([f"7{generator.randbytes(3).hex()}" for _ in range(size)] for size in (3, 900))]:
         path.write_text("id\n" + "\n".join(ids))
         assert f"{len(ids)} new" in cluster.run_command(*SUBMIT, path).stdout
 
