@@ -1,5 +1,6 @@
 #include "api/api_handler.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 #include <openssl/sha.h>
 
@@ -163,10 +164,13 @@ Result<> add_audit_entry(const Route& route, RouteRequest& request) {
 // The hash covers the whole request, so a key that is reused for another one suppresses nothing.
 std::string hash_request(const RouteRequest& request, std::string_view key) {
   constexpr std::size_t kWriteIdBytes = 16;
-  const HttpRequest& http = request.http;
+  std::string body = request.http.body;
+  if (key.empty()) {
+    std::erase_if(body, absl::ascii_isspace);  // Another client can have repeated the write.
+  }
   const std::string text =
       fmt::format("{}\n{}\n{}\n{}", key, request.token != nullptr ? request.token->name : "",
-                  http.target, http.body);
+                  request.http.target, body);
   std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
   SHA256(reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest.data());
   return {digest.begin(), digest.begin() + kWriteIdBytes};

@@ -185,7 +185,8 @@ class BrainServer {
       return reply;
     }
     const Result<> result = command.has_is_draining()
-                                ? drain_->set_draining(command.is_draining(), command.write_id())
+                                ? drain_->handle_request(command.is_draining(), command.write_id(),
+                                                         command.content_hash())
                                 : Result<>();
     const HttpResponse response = render_action_result(result);
     reply.set_http_status(response.status);
@@ -208,8 +209,9 @@ class BrainServer {
       add_action_route(is_draining ? "drain" : "resume",
                        [this, is_draining](const RouteRequest& request,
                                            const HttpCallback& callback) -> Result<> {
-                         callback(request.now, render_action_result(
-                                                   drain_->handle_request(is_draining, request)));
+                         callback(request.now,
+                                  render_action_result(drain_->handle_request(
+                                      is_draining, request.write_id, request.content_hash)));
                          return {};
                        });
     }

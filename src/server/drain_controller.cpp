@@ -22,20 +22,22 @@ DrainController::DrainController(EventLoop& loop, ChunkService& chunks, LedgerSe
       http_(http),
       timer_(loop, [this](BrainTime now) { continue_shutdown(now); }) {}
 
-Result<> DrainController::handle_request(bool is_draining, const RouteRequest& request) {
-  const std::string& write_id = request.write_id.empty() ? request.content_hash : request.write_id;
-  const auto previous = std::ranges::find(writes_, write_id, &decltype(writes_)::value_type::first);
-  if (previous != writes_.end() && !request.write_id.empty()) {
+Result<> DrainController::handle_request(bool is_draining, const std::string& write_id,
+                                         const std::string& content_hash) {
+  const BrainTime now = read_brain_clock();
+  const std::string& id = write_id.empty() ? content_hash : write_id;
+  const auto previous = std::ranges::find(writes_, id, &decltype(writes_)::value_type::first);
+  if (previous != writes_.end() && !write_id.empty()) {
     return {};
   }
-  if (previous != writes_.end() && request.now - previous->second < kMaxCopyDelay &&
+  if (previous != writes_.end() && now - previous->second < kMaxCopyDelay &&
       is_draining != drain_start_time_.has_value()) {
     return Error{kPossibleCopyMessage};
   }
   if (!is_draining && is_shutting_down()) {
     return Error{"the brain has received SIGTERM and is stopping"};
   }
-  writes_.emplace_front(write_id, request.now);
+  writes_.emplace_front(id, now);
   writes_.resize(std::min(writes_.size(), kMaxDrainWriteIdCount));
   set_draining(is_draining);
   return {};

@@ -4,7 +4,6 @@
 #include <optional>
 #include <string>
 
-#include "api/api_handler.h"
 #include "brain/shutdown_sequence.h"
 #include "server/chunk_service.h"
 #include "server/ledger_service.h"
@@ -19,7 +18,9 @@ class DrainController {
                   const HttpServer& http);
 
   // Fails to resume a brain that is shutting down. A copy of a recent request changes nothing.
-  Result<> handle_request(bool is_draining, const RouteRequest& request);
+  // The strings are those of RouteRequest.
+  Result<> handle_request(bool is_draining, const std::string& write_id,
+                          const std::string& content_hash);
   // Ends by stopping `loop`. Requires !is_shutting_down().
   void start_shutdown(Duration drain_timeout);
   [[nodiscard]] bool is_shutting_down() const { return shutdown_.has_value(); }

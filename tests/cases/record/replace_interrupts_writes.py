@@ -21,9 +21,10 @@ statuses = []
 
 def change_priorities(index):
     while not stop_event.wait(0.005):
+        # The reason tells a write from a delayed copy of an earlier one with the same priority.
         response = cluster.send_request(
             "POST",
-            f"{SITE_PATH}/tasks/{task_ids[index]}/priority",
+            f"{SITE_PATH}/tasks/{task_ids[index]}/priority?reason={len(statuses)}",
             {"priority": len(statuses) % 1000},
             brain_id=index % 4,
         )
