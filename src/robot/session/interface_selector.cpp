@@ -127,12 +127,16 @@ void InterfaceSelector::update_suspicion(RobotTime now) {
     silence_time_.reset();
     suspicion_time_.reset();
   }
-  const Duration call_timeout = leases_.get_active_grant()
-                                    ? kMaxFailoverTime
-                                    : kMaxRecoveryStep / 4 + chunks_.get_round_trip();
-  const bool is_overdue = (leases_.get_active_grant() && leases_.get_detector().get_state() ==
-                                                             FailoverDetector::State::kSuspected) ||
-                          sender_.get_unanswered_time() < now - call_timeout;
+  const FailoverDetector& detector = leases_.get_detector();
+  const bool has_owner = leases_.get_active_grant().has_value();
+  const Duration call_timeout =
+      has_owner && detector.get_state() == FailoverDetector::State::kServed
+          ? kMaxFailoverTime
+          : kMaxRecoveryStep / 4 + limit_round_trip(chunks_.get_round_trip());
+  const bool is_overdue =
+      (has_owner && (detector.get_state() == FailoverDetector::State::kSuspected ||
+                     detector.is_owner_silent())) ||
+      sender_.get_unanswered_time() < now - call_timeout;
   silence_time_ = is_overdue ? silence_time_.value_or(now) : std::optional<RobotTime>();
   if (!is_overdue && count_failed_requests(now) == 0) {
     suspicion_time_.reset();
@@ -165,12 +169,17 @@ RobotTime InterfaceSelector::get_failover_deadline(std::size_t index) const {
          2 * interfaces_[index].prober.get_round_trips().get_safe_round_trip();
 }
 
+// A pause of the owner can inflate the estimates for seconds.
+Duration InterfaceSelector::limit_round_trip(Duration round_trip) const {
+  return std::min(round_trip, get_path().get_base_delay() + kMaxRecoveryStep);
+}
+
 Duration InterfaceSelector::get_silence_timeout() const {
   const Duration probing_time =
       std::max(sender_.get_link().get_min_probe_interval() / 2,
                leases_.get_detector().get_failure_threshold() * 20ms + 0ns);
   return get_path().get_round_trips().has_sample()
-             ? chunks_.get_round_trip() + std::min(probing_time, kMaxRecoveryStep)
+             ? limit_round_trip(chunks_.get_round_trip()) + std::min(probing_time, kMaxRecoveryStep)
              : kMaxRecoveryStep;
 }
 
@@ -185,9 +194,10 @@ bool InterfaceSelector::should_fail_over(RobotTime now, std::size_t index) const
   if (silence_time_) {
     const RobotTime start_time = std::max(*silence_time_, now - kMaxFailoverTime);
     // The second probe covers the loss of the first one.
-    const Duration timeout = is_urgent && round_trips.has_sample()
-                                 ? round_trips.get_likely_round_trip() + kMinDiagnosticInterval
-                                 : get_silence_timeout();
+    const Duration timeout =
+        is_urgent && round_trips.has_sample()
+            ? limit_round_trip(round_trips.get_likely_round_trip()) + kMinDiagnosticInterval
+            : get_silence_timeout();
     const bool is_link_silent = sender_.get_reply_time() < now - timeout;
     const bool has_answered =
         prober.get_answered_time() >= std::max(start_time, sender_.get_reply_time());

@@ -64,6 +64,7 @@ class InterfaceSelector {
 
   // The last time at which a request through that interface can prevent fallback.
   [[nodiscard]] RobotTime get_failover_deadline(std::size_t index) const;
+  [[nodiscard]] Duration limit_round_trip(Duration round_trip) const;
   // The silence that the active interface's round trips and loss rate do not explain.
   [[nodiscard]] Duration get_silence_timeout() const;
   // The consecutive requests that the active path has failed although it passes probes.
