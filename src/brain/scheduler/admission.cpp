@@ -55,9 +55,9 @@ bool Admission::can_admit(BrainTime now, const RobotService& robot, bool is_new,
   // A driver drops an excess, and robots without a reply send more. So a robot displaces only those
   // of lower ranks. Free capacity goes to the next request, not to a robot that may have left.
   if (is_driver_loaded()) {
-    const double limit_hz =
-        std::accumulate(rank_demands_hz_.begin(), rank_demands_hz_.begin() + static_cast<int>(rank),
-                        compute_budget_hz(kTargetUtilization));
+    const double limit_hz = std::accumulate(
+        rank_demands_hz_.begin(), rank_demands_hz_.begin() + static_cast<int>(rank),
+        compute_budget_hz(rank == ShedRank::kTask ? kMaxUtilization : kTargetUtilization));
     // As in SheddingPlan, one robot is served whatever the limit is.
     return !robot.layout.is_excluded && (min_demand_hz <= limit_hz || served_min_demand_hz_ == 0);
   }
@@ -160,8 +160,11 @@ void Admission::update_plan(BrainTime now, const WorkerPool& workers, Duration h
   served_min_demand_hz_ = compute_demand_hz(served_robots_, min_rates_);
   demand_hz_ = compute_demand_hz(robots_, {control_.rate_hz, min_rates_.idle_hz});
   rank_demands_hz_.clear();
-  if (demand_hz_ >= kMinMeasuredDriverLoad * workers.get_driver_limits().capacity_hz &&
-      max_robot_count_ == SIZE_MAX) {
+  const DriverLimits& limits = workers.get_driver_limits();
+  const bool is_driver_the_limit = capacity_hz_ >= limits.get_request_capacity_hz() &&
+                                   demand_hz_ >= kMinMeasuredDriverLoad * limits.capacity_hz;
+  // A read_delay says that the packet rate is high, so a surge would soon reach the limit.
+  if ((is_driver_the_limit || limits.read_delay > 0ns) && max_robot_count_ == SIZE_MAX) {
     rank_demands_hz_.resize(static_cast<std::size_t>(ShedRank::kTask) + 1);
     for (const RobotService* robot : served_robots_) {
       rank_demands_hz_[static_cast<std::size_t>(robot->demand.shed_rank)] +=
@@ -291,17 +294,21 @@ void Admission::update_shedding(BrainTime now) {
     return;
   }
   const bool can_readmit_all = min_demand_hz <= compute_budget_hz(kTargetUtilization);
-  // can_admit readmits robots then, and only idle ones are exchanged between sites. In a large
-  // fleet a SheddingPlan would stop the core for milliseconds.
+  // can_admit does all but the exchanges between sites. In a large fleet a SheddingPlan would stop
+  // the core for milliseconds.
   if (is_driver_loaded() && !can_readmit_all && served_min_demand_hz_ <= shed_limit_hz &&
-      rank_demands_hz_.front() == 0) {
+      std::ranges::adjacent_find(candidates, std::not_equal_to{}, &RobotService::site_id) ==
+          candidates.end()) {
     return;
   }
   SheddingPlan plan(now, candidates, min_rates_);
   if (can_readmit_all || !is_driver_loaded()) {
     plan.readmit_robots(can_readmit_all ? shed_limit_hz : compute_budget_hz(kReadmitUtilization));
   }
-  plan.exchange_robots();
+  // Under can_admit, a site that arrives late gets its fraction only by these exchanges.
+  while (plan.exchange_robots(is_driver_loaded() ? ShedRank::kTask : ShedRank::kIdle) &&
+         is_driver_loaded()) {
+  }
   plan.shed_robots(shed_limit_hz);
 }
 

@@ -104,19 +104,23 @@ void SheddingPlan::readmit_robots(double limit_hz) {
   }
 }
 
-void SheddingPlan::exchange_robots() {
+bool SheddingPlan::exchange_robots(ShedRank max_fair_rank) {
   Site* source = find_site_to_shed();
   Site* target = find_site_to_readmit();
   if (source == nullptr || target == nullptr) {
-    return;
+    return false;
   }
   const RobotService& candidate = target->shed.get_next();
   const ShedRank served_rank = source->served.get_next().demand.shed_rank;
   const bool is_unfair = source->get_served_fraction(-1) >= target->get_served_fraction(1);
-  if (candidate.demand.shed_rank > served_rank || (served_rank == ShedRank::kIdle && is_unfair)) {
-    change_state(*target, ServiceState::kServed);
-    change_state(*source, ServiceState::kShed);
+  const ShedRank shed_rank = candidate.demand.shed_rank;
+  if (shed_rank < served_rank ||
+      (shed_rank == served_rank && (served_rank > max_fair_rank || !is_unfair))) {
+    return false;
   }
+  change_state(*target, ServiceState::kServed);
+  change_state(*source, ServiceState::kShed);
+  return true;
 }
 
 }  // namespace fleetbrain

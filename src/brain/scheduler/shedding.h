@@ -20,8 +20,9 @@ class SheddingPlan {
   // Each `limit_hz` bounds the demand of the served robots at `min_rates`.
   void shed_robots(double limit_hz);
   void readmit_robots(double limit_hz);
-  // Exchanges one served robot for a shed one that precedes it, if there is such a pair.
-  void exchange_robots();
+  // Exchanges one served robot for a shed one that precedes it, and returns whether there was such
+  // a pair. Up to `max_fair_rank`, an equal one precedes it if its site has too small a fraction.
+  bool exchange_robots(ShedRank max_fair_rank);
 
  private:
   // A heap of robots, with the next candidate for a change of state at the top.

@@ -121,6 +121,16 @@ TEST_F(OverloadTest, RobotWithATaskDisplacesOneWithoutAtTheDriverLimit) {
   EXPECT_GE(robots.back().chunk_count, 4);
 }
 
+TEST_F(OverloadTest, LateSiteGetsItsFractionAtTheDriverLimit) {
+  core->set_driver_limits({.capacity_hz = 200, .spare_hz = 200});
+  start_robots(75);
+  run_for(1s);
+  start_robots(25, SiteId{1});
+  measure_steady_state(2s);
+  EXPECT_NEAR(count_served_robots(SiteId{0}), 29, 1);
+  EXPECT_NEAR(count_served_robots(SiteId{1}), 10, 1);
+}
+
 TEST_F(OverloadTest, ServesOneRobotIfNoneFitsTheDriverLimit) {
   core->set_driver_limits({.capacity_hz = 4, .spare_hz = 200});
   start_robots(2);
