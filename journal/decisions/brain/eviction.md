@@ -35,6 +35,9 @@ A denser variant: 400 arms on 15 brains, of which three run at a quarter of thei
 `mixed_brains` and `slow_brain` did not change (6 seeds). `throttled_brains` has 24 ppm on average, from 7 to 53, and an age of 304-324 ms (seeds 201-204). One of those seeds misses 25 ppm.
 At that limit a run may have 80 ticks of fallback, which is four arms that stop for 100 ms.
 
+With the later rule that [a stall continues across batches](../../bugs/0.5.0/bug_late_batch_hides_hung_worker.md), the new seeds 801-803 have 16, 12 and 6 ppm. Seeds 1-4 have 0, 9, 3 and 24, so the margin is thin.
+That rule's own gain here was not measured.
+
 ## What stands in the way
 
 A brain learns of a slowdown when its first slow batch ends, after 200-400 ms, and discards the chunks that have overrun. One arm in six also has a slowed standby.

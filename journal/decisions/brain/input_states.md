@@ -82,9 +82,12 @@ A private variant gave each of the seeds 1-5,000 with at most 12 robots one rais
 | Tokens, and two lost trials quarantine the robot. Not kept: that stopped two healthy arms on bad Wi-Fi for 8 s, because an announced trial need not have run | 26 | 4 |
 | Tokens, the provisional quarantine, a token for robots without coverage, and a trial after a late batch that a pause interrupted | 21 | 4 |
 
-The last row lacked the first quarantine of one period, which was then restored. **The rate halved, and the target is still missed. The code grew** from 636 to 664 lines.
+The last row lacked the first quarantine of one period, which was then restored. On the unchanged fuzzer's new seeds 30001-40000, **P8 fell from 18 to 10, so the target is still missed.** Only the seeds with
+a raising, slow, crashing or hanging input were run; 4 of them broke P4 before, and 5 after. The fuzzer has gained stages since the 14 above, and the checker has lost its excuse for rollouts.
+**The code grew** from 636 to 689 lines, of which 25 are for canaries.
 What remains is mostly before any trial, where no token helps: a first failure on each of two owners or copies (`move_before_failure_is_known`, seed 4454), or restarts before the robot has heard of a failure.
 The rest are provisional quarantines that are shorter than eight whole hangs, and trials for another task during a quarantine, whose bits leave no room for a token.
+Not tried: a robot that is advised to move could wait for the reply to its newest request. That explains most failures during rollouts, but at most one of those ten.
 
 ## Corrupt workers
 

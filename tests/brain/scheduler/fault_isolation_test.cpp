@@ -161,9 +161,9 @@ TEST(IsolationStateTest, KeepsTrialCountsAndRoundsTimesUp) {
     EXPECT_LE(state.remaining_time, time + time / 200);
     EXPECT_EQ(state.quarantine_duration, 1h);
   }
-  EXPECT_GE(
+  EXPECT_THAT(
       IsolationState::decode_bits(IsolationState{1, false, 33ms, 1s}.encode_bits()).remaining_time,
-      33ms);
+      testing::AllOf(testing::Ge(33ms), testing::Le(51ms)));
   EXPECT_EQ(IsolationState::decode_bits(UINT32_MAX).remaining_time, kMaxQuarantineDuration);
 }
 
