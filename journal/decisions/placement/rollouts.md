@@ -59,6 +59,8 @@ The price: an attempt on a canary whose machine fails, or whose batch overruns, 
 
 With a rollout and a bad input forced into each fuzzer seed, the first form failed P8 on 4 of 300, because a draining canary still ran trials.
 Refusing them only while it drained left slow inputs, which a canary forgave as stalls: 3 of 500.
+At 9a44eb6e, 12 of 1,000 such seeds still fail P8. In nine, the robot moves by choice while its first bad batch runs, so a second owner fails before any trial.
+Only four of the twelve touch a canary, but a rollout makes moves frequent, and the old allowance had hidden them.
 
 ## Stalls
 
@@ -84,7 +86,7 @@ One stall of about a horizon stopped a version, although the old one stalled as 
 | A remote owner's standby can have any version, unless the owner is a canary | 851 | 372 | 403 |
 
 The version's preference had put all cloud robots' standbys on two of the four home brains. Spreading them costs mixed attempts in a failure: 57 to 81 of about 7,200, against 14 to 51.
-What remains is the absent brain; only a spare one removes that.
+At 23c5400d, which has later changes to the robots' failover, the same seeds had 3.6, 18.4 and 7.2 ppm, and 56 to 61 mixed attempts.
 
 ## Faulty versions under the fuzzer's faults
 

@@ -36,3 +36,8 @@ A server that evicts at exactly `max_sessions` can evict a live session before a
 | A version without either | Refused: it would be the old model under a new name |
 
 Before it starts its command, a worker checks that nothing answers at its URL. Otherwise a forgotten server would serve the old model under the new name.
+
+## On real processes
+
+Three brains started stand-ins with the second behaviour and `max_sessions = 2`. Three arms whose images ask for 0, 0.15 and 0.30 m/s ran at those speeds, before and after a SIGKILL of one brain.
+The first did not move at all, which another arm's image in its history would have changed.
