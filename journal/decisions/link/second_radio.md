@@ -71,3 +71,5 @@ seeds with 0.2 Mbit/s had failed: there the probes of a few arms fill the link. 
 - The budget is not journaled, so a restart refills it.
 - Three seeds of an intermediate version failed for causes outside the radios, and were not traced further. In two, `position_jump_ratio` was 1.3 and 1.5
   within 4 s of a boot. In one, both arms of a site gave back bad tasks at intervals of 300 s, and 11 tasks stayed queued.
+- With `[cellular]` in every seed that can have it, 3 of 1,500 new fuzzer seeds violate P4; earlier versions had 19, 6 and 10 failures in 2,000. The last causes were timeouts that a pause of
+  the owner had inflated, and probes that went only to a dead owner. Most of the others had a modem with 0.2 Mbit/s or 50% loss.

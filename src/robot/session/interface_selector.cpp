@@ -171,7 +171,14 @@ RobotTime InterfaceSelector::get_failover_deadline(std::size_t index) const {
 
 // A pause of the owner can inflate the estimates for seconds.
 Duration InterfaceSelector::limit_round_trip(Duration round_trip) const {
-  return std::min(round_trip, get_path().get_base_delay() + kMaxRecoveryStep);
+  Duration base_delay = get_path().get_base_delay();
+  for (const Interface& interface : interfaces_) {
+    if (const RoundTripWindow& round_trips = interface.prober.get_round_trips();
+        round_trips.has_sample()) {
+      base_delay = std::min(base_delay, round_trips.get_min_round_trip());
+    }
+  }
+  return std::min(round_trip, base_delay + kMaxRecoveryStep);
 }
 
 Duration InterfaceSelector::get_silence_timeout() const {
@@ -305,13 +312,11 @@ void InterfaceSelector::send_diagnostic_probes(RobotTime now) {
   next_round_time_ = now + interval;
   const std::optional<HeldGrant>& owner = leases_.get_active_grant();
   const std::optional<HeldGrant>& standby = leases_.get_standby_grant();
-  // Other brains matter only if neither the active interface nor the owner is known to work.
   const bool is_link_silent =
       silence_time_ && sender_.get_reply_time() <= std::max(*silence_time_, now - kMaxFailoverTime);
   const bool is_first_round = std::exchange(is_first_round_, false);
   std::size_t seed_count = interval >= kMaxDiagnosticInterval / 4 ? kMaxSeedProbeCount : 1;
-  seed_count =
-      is_link_silent && (!owner || interval >= 2 * kMinDiagnosticInterval) ? seed_count : 0;
+  seed_count = !owner || interval >= 2 * kMinDiagnosticInterval ? seed_count : 0;
   for (std::size_t index = 0; index < interfaces_.size(); ++index) {
     // The FailoverDetector probes through the active interface, if the robot has an owner.
     if (!is_candidate(index) && (owner || index != get_active_index())) {
@@ -322,17 +327,15 @@ void InterfaceSelector::send_diagnostic_probes(RobotTime now) {
         std::max(silence_time_.value_or(*suspicion_time_), now - kMaxFailoverTime / 2)) {
       continue;
     }
-    if (standby && is_link_silent && !is_first_round) {
-      send_probe(now, index, standby->endpoint);
-    }
-    // A dead owner must not hide the recovery of a preferred interface.
-    if (const std::optional<Endpoint>& source = sender_.get_reply_source();
-        index < get_active_index() && source && !is_link_silent &&
-        (!owner || *source != owner->endpoint)) {
-      send_probe(now, index, *source);
-    }
-    for (std::size_t offset = 0; offset < seed_count; ++offset) {
-      send_probe(now, index, router_.get_seed(seed_index_ + offset));
+    // Other brains matter if the active interface is silent, and where a dead owner would hide the
+    // recovery of a preferred one.
+    if (is_link_silent || index < get_active_index()) {
+      if (standby && !is_first_round) {
+        send_probe(now, index, standby->endpoint);
+      }
+      for (std::size_t offset = 0; offset < seed_count; ++offset) {
+        send_probe(now, index, router_.get_seed(seed_index_ + offset));
+      }
     }
     if (owner) {
       send_probe(now, index, owner->endpoint);
