@@ -41,3 +41,18 @@ largest false request, in brains beside a true one of 23. The autoscaler keeps s
 
 The first peak came from an oldest window with one sample in it, so a trend now needs half of that window. All three changes lowered the run from 464 workers to 423, and
 its rate from 8.87 to 8.83 Hz: the false brains had served as a reserve. The load for which brains are desired then went from 0.84 to 0.82.
+
+## The quick trend
+
+`daily_ramp` missed its 56 workers on seed 43, with 56.6. At the end of the ramp the site was short for a moment, and one sample of the 4 s windows gave a slope of 100 Hz/s for
+a true 40. It asked for 54 brains where 36 were needed. A model of the scenario in Python (Poisson tasks, the autoscaler, 60 seeds) compared the options. It is more benign than the simulator.
+
+| Rule for the quick trend | Workers: mean, maximum | Hz | Arm-seconds that wait for capacity, mean |
+|---|---|---|---|
+| As it was | 51.7, 54.7 | 9.80 | 6 |
+| Capped by the rise over 26 s | 51.5, 54.4 | 9.79 | 6 |
+| Less the noise. Chosen | 51.1, 52.9 | 9.78 | 6 |
+| None | 50.8, 52.8 | 9.74 | 6 |
+| The least forecast of the last 3 s | 49.8, 52.8 | 9.69 | 14 |
+
+It was kept because a steeper ramp than this one has no other trend for its first 28 s.

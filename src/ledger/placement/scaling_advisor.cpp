@@ -123,8 +123,10 @@ double ScalingAdvisor::compute_trend(BrainTime now, Duration window, double rate
   }
   // The median, because a step can account for the largest.
   std::ranges::sort(rises_hz);
-  const double rise_hz = std::min(rises_hz.at(rises_hz.size() / 2),
-                                  (kWindowCount - 1) * (rises_hz.front() - noise_hz));
+  // Over a short window the noise is a large part of that, and would be extrapolated manyfold.
+  const double rise_hz =
+      std::min(rises_hz.at(rises_hz.size() / 2) - (window < kLongWindow ? noise_hz : 0),
+               (kWindowCount - 1) * (rises_hz.front() - noise_hz));
   return std::max(rise_hz, 0.0) / to_seconds(window);
 }
 

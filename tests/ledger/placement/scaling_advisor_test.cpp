@@ -46,6 +46,19 @@ TEST_F(ScalingAdvisorTest, ExtrapolatesARiseOverTheStartDelay) {
   EXPECT_NEAR(desired_count, count_required_brains() + 0.5, 0.5);
 }
 
+TEST_F(ScalingAdvisorTest, QuickTrendOfAShortageExcludesTheNoise) {
+  join_brains({"region", 30ms}, 1);
+  robot_demand_hz = 7;
+  run_for(60s);
+  // 120 Hz in 4 s, of which about 90 Hz can be noise.
+  for (int second = 0; second < 16; ++second) {
+    robot_demand_hz += 0.15F;
+    run_for(1s);
+  }
+  EXPECT_GT(get_desired_count("region"), count_required_brains());
+  EXPECT_LT(get_desired_count("region"), count_required_brains() + 2);
+}
+
 TEST_F(ScalingAdvisorTest, NearZonesShareTheRequest) {
   join_brains({"near", 20ms}, 3);
   join_brains({"middle", 70ms}, 3);
