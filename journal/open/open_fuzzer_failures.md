@@ -41,6 +41,7 @@ The named scenarios are expected failures in `tests/sim/virtual/regressions/`.
 | P8 | `copy_ends_before_restart_600010053` | Two running copies of the owner get the same requests, and each fails two batches. It happens on 2 of seeds 1-30, before and after the change of timing that made it happen on the file's own seed | None tried: neither copy knows of the other |
 | P8 | 900002703, 900003967 | Several workers run inputs of one robot at once | None tried |
 | P4 | `loss_after_boot_on_long_route_500006952`, 2938 | A boot, a probe and a chunk take a long round trip each | Measuring the round trip during the boot fixed the scenario, but [made chunks late at a power-on](../bugs/0.4.0/bug_slow_recovery_on_long_routes.md#measurements) |
+| P4 | 50844 at 5606b75f | Brains' messages that queue during 1.8 s at 20 kbit/s keep that transmission time after the fault. The emulated WAN then drops every datagram for 7 s more, while all home brains drain | It passes at 100 kbit/s. The emulator should rescale its backlog |
 | P4 | 900000658 | The robot serves a quarantine while the checker expects its return | None tried |
 
 The other violations of P4 were not traced: 900000703, 900003100, 900003107, 900003357, 900005820, 900006778, 900007130 and 900007365.

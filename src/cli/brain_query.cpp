@@ -7,6 +7,7 @@
 #include <set>
 
 #include "cli/api_client.h"
+#include "config/brain_directory.h"
 #include "support/common/check.h"
 
 namespace fleetbrain {
@@ -131,8 +132,7 @@ Result<Json> query_all_brains(const GlobalOptions& options, const ConfigFile& co
 
 Result<BrainAddress> locate_brain(const GlobalOptions& options, const ConfigFile& config,
                                   BrainId brain_id) {
-  const Result<BrainConfig> brain = find_brain(config, brain_id);
-  if (brain) {
+  if (const BrainConfig* brain = config.cluster.find_brain(brain_id)) {
     return BrainAddress{*brain, "/v1/brain"};
   }
   const Result<Json> rows = query_brains(options, config);
@@ -140,7 +140,9 @@ Result<BrainAddress> locate_brain(const GlobalOptions& options, const ConfigFile
   const auto client = ApiClient::create_client(options, config);
   RETURN_IF_ERROR(client);
   const std::string path = fmt::format("/v1/joined-brains/{}", brain_id.value);
-  Error error{brain.error().message + ", and no joined brain with that id reports to a leader"};
+  Error error{
+      fmt::format("brain {} has not reported to a leader in the last {} s, and is not listed in {}",
+                  brain_id.value, BrainDirectory::kEntryLifetime / 1s, config.path.string())};
   for (std::size_t index = 0; index < rows->size(); ++index) {
     if (format_cell(rows->at(index).value("ledgers", Json())).find(":leader") ==
         std::string::npos) {

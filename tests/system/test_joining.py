@@ -147,7 +147,7 @@ def test_commands_include_joined_brains(
     assert (joined["joined"], joined["zone"], joined["version"]) == (
         True, "cloud", listed["version"])
     assert not listed["joined"]
-    assert "no joined brain with that id" in cluster.run_command(
+    assert "has not reported to a leader" in cluster.run_command(
         "brain", "drain", joined["id"] + 1, expected_status=1).stderr
 
     cluster.edit_config("\nrate_hz = 10 ", "\nrate_hz = 9 ")

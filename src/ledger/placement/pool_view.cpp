@@ -267,7 +267,9 @@ void PoolView::refresh_loads(BrainTime now) {
   erase_departed_brains(now);
   update_robot_demand(now);
   // Until a brain has measured its capacity, only ratios matter.
-  median_worker_capacity_hz_ = compute_median(now, get_worker_capacity_hz).value_or(100 * rate_hz_);
+  const std::optional<double> measured_hz = compute_median(now, get_worker_capacity_hz);
+  has_measured_capacity_ = measured_hz.has_value();
+  median_worker_capacity_hz_ = measured_hz.value_or(100 * rate_hz_);
   median_call_time_us_ = compute_median(now, [](const BrainView& brain) {
                            return static_cast<double>(brain.report->call_time_us());
                          }).value_or(1);

@@ -49,6 +49,8 @@ class PoolView {
   [[nodiscard]] bool lacks_capacity(BrainTime now) const { return now < shortage_end_time_; }
   // Whether the site should use a further brain of `zone_name` that is outside its subset.
   [[nodiscard]] bool needs_brain(BrainTime now, std::string_view zone_name) const;
+  // Until then, all capacities are placeholders.
+  [[nodiscard]] bool has_measured_capacity() const { return has_measured_capacity_; }
   // The mean demand of this site's robots.
   [[nodiscard]] double get_robot_demand_hz() const { return robot_demand_hz_; }
   // The load above which a brain with this site's robots lowers the idle rate.
@@ -83,6 +85,7 @@ class PoolView {
   std::map<BrainId, std::size_t> indices_;
   std::vector<std::size_t> subset_;
   double rate_hz_ = 0;
+  bool has_measured_capacity_ = false;
   double median_worker_capacity_hz_ = 0;
   double median_call_time_us_ = 1;
   double peer_worker_capacity_hz_ = 0;  // The median of the brains with about that call time.

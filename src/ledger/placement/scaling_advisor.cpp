@@ -251,7 +251,8 @@ std::vector<proto::ZoneStatus> ScalingAdvisor::describe_zones(const PoolView& po
     status.set_name(zone->name);
     status.set_is_home(zone->is_home);
     status.set_brain_count(zone->totals.brain_count);
-    status.set_capacity_hz(static_cast<float>(zone->get_rated_capacity_hz()));
+    status.set_capacity_hz(
+        pool.has_measured_capacity() ? static_cast<float>(zone->get_rated_capacity_hz()) : 0);
     status.set_demand_hz(static_cast<float>(zone->demand_hz));
     status.set_robot_count(zone->placed_count);
     status.set_site_demand_hz(static_cast<float>(zone->placed_count * pool.get_robot_demand_hz()));

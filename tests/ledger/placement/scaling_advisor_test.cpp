@@ -59,6 +59,12 @@ TEST_F(ScalingAdvisorTest, QuickTrendOfAShortageExcludesTheNoise) {
   EXPECT_LT(get_desired_count("region"), count_required_brains() + 2);
 }
 
+TEST_F(ScalingAdvisorTest, ZoneHasNoCapacityUntilABrainHasMeasuredIts) {
+  EXPECT_EQ(placement.get_zone_statuses().at(0).capacity_hz(), 0);
+  run_for(1s);
+  EXPECT_EQ(placement.get_zone_statuses().at(0).capacity_hz(), kHomeBrainCount * kBrainCapacityHz);
+}
+
 TEST_F(ScalingAdvisorTest, NearZonesShareTheRequest) {
   join_brains({"near", 20ms}, 3);
   join_brains({"middle", 70ms}, 3);
