@@ -235,6 +235,31 @@ OpenpiDeployment read_version_deployment(const TomlTable& version, const OpenpiD
   return deployment;
 }
 
+// A server that no worker restarts has one model, so two versions cannot share it.
+void check_distinct_servers(const TomlTable& policy, const AdapterSettings& settings) {
+  std::map<std::string, std::string> versions_by_address;
+  for (const auto& [version, version_settings] : settings.versions) {
+    const OpenpiDeployment& deployment = version_settings.openpi;
+    if (!deployment.command.empty()) {
+      continue;
+    }
+    std::vector<OpenpiServer> servers = deployment.joining_servers;
+    for (const auto& [brain_id, brain_servers] : deployment.servers) {
+      std::ranges::copy(brain_servers, std::back_inserter(servers));
+    }
+    for (const OpenpiServer& server : servers) {
+      if (const std::string& other =
+              versions_by_address.try_emplace(server.host + server.target, version).first->second;
+          other != version) {
+        policy.report_error(
+            "versions",
+            fmt::format("versions {} and {} both name the server {}, which has one model", other,
+                        version, server.url));
+      }
+    }
+  }
+}
+
 OpenpiSettings read_openpi(const TomlTable& root, const TomlTable& policy,
                            const std::filesystem::path& directory, const ClusterConfig& cluster) {
   const TomlTable table = policy.get_table("openpi");
@@ -299,6 +324,7 @@ AdapterSettings read_adapter_settings(const TomlTable& root, const TomlTable& po
               ? read_version_deployment(versions.get_table(version), base, cluster)
               : base;
     }
+    check_distinct_servers(policy, settings);
     // The protocol has no batches, so a larger one would only hold back its first results.
     cluster.policy.max_batch = 1;
     cluster.policy.idle_mode = IdleMode::kHold;

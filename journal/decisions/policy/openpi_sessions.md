@@ -41,3 +41,6 @@ Before it starts its command, a worker checks that nothing answers at its URL. O
 
 Three brains started stand-ins with the second behaviour and `max_sessions = 2`. Three arms whose images ask for 0, 0.15 and 0.30 m/s ran at those speeds, before and after a SIGKILL of one brain.
 The first did not move at all, which another arm's image in its history would have changed.
+
+The review found that two versions could name the same running server, which is now refused, and that a calibration between two requests reset a server with one history.
+A worker with one cache slot is no longer calibrated for being idle while a robot uses it.

@@ -404,7 +404,8 @@ void BatchDispatcher::calibrate_if_idle(BrainTime now) {
   const Duration interval =
       std::clamp(is_holding ? kHeldCalibrationCallCount * state_.estimate_call_time(0) : 0ns,
                  kCalibrationInterval, kMaxCalibrationInterval);
-  if (state_.queue.get_entries().empty() && now - last_batch_time_ > interval) {
+  if (state_.queue.get_entries().empty() && now - last_batch_time_ > interval &&
+      !(state_.caches.is_only_slot_in_use() && state_.can_serve(now))) {
     start_calibration(now);
   } else if (const auto index = state_.workers.find_longest_idle_worker();
              index && state_.workers.get_state(*index) == WorkerState::kCorrupt &&

@@ -13,6 +13,10 @@ class CacheTable {
       : workers_(workers), slots_(workers.get_worker_count()) {}
   void update_config(const ClusterConfig& config);
   [[nodiscard]] bool is_enabled() const { return config_.has_value(); }
+  // A model with room for one robot's history would lose that to a calibration.
+  [[nodiscard]] bool is_only_slot_in_use() const {
+    return config_ && config_->get_slot_count() == 1 && !assignments_.empty();
+  }
 
   // Sets request.worker_index: the worker of the robot's cache, or the one with the fewest robots.
   void assign_worker(BrainTime now, RequestContext& request);

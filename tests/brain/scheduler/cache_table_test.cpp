@@ -13,6 +13,8 @@ class CacheTableTest : public testing::Test, protected BrainHarness {
     CacheUse cache;
   };
 
+  int calibration_count = 0;
+
   CacheTableTest() : BrainHarness(2) {
     per_robot = 1ms;
     set_cache({.robot_mib = 1, .worker_mib = 64, .refresh_rate_hz = 2});
@@ -31,6 +33,7 @@ class CacheTableTest : public testing::Test, protected BrainHarness {
       chunk.refresh_time = refresh_time;
     };
     for (const PolicyInput& input : inputs) {
+      calibration_count += input.is_calibration ? 1 : 0;
       if (!input.is_calibration) {
         uses[input.robot_id.value].push_back({worker_index, input.cache.value_or(CacheUse{})});
       }
@@ -69,6 +72,19 @@ TEST_F(CacheTableTest, RobotsStayOnTheirWorkersAndRefreshAtTheStagesRate) {
   EXPECT_THAT(robot_counts, testing::Each(20));
   // At best a worker computes 29 robots in 100 ms: 6 + 29 + 12 + 9 * 29 / 5.
   EXPECT_NEAR(core->get_status(now).load, 40.0 / 58, 0.08);
+}
+
+TEST_F(CacheTableTest, NoCalibrationInterruptsTheOnlyCacheOfAWorker) {
+  cache_config = {.robot_mib = 1, .worker_mib = 1};
+  update_config({.rate_hz = 1, .min_rate_hz = 1, .horizon = 4s}, /*max_batch=*/1);
+  start_robots(1);
+  run_for(3s);
+  calibration_count = 0;
+  run_for(10s);
+  EXPECT_EQ(calibration_count, 0);
+  robots[0].is_running = false;
+  run_for(15s);
+  EXPECT_GT(calibration_count, 0);
 }
 
 TEST_F(CacheTableTest, MaximumAgeOverridesTheRate) {

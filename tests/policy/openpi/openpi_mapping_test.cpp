@@ -170,6 +170,17 @@ TEST(AdapterSettingsTest, VersionHasItsOwnCommandOrServers) {
               HasSubstr("expected one URL for each of workers=2, found 1"));
 }
 
+TEST(AdapterSettingsTest, VersionsShareNoServerThatNoWorkerStarts) {
+  std::string text(kConfig);
+  text.insert(text.find("kind"), "version = \"v1\"\n");
+  text += R"([policy.versions.v2.openpi]
+servers.4 = ["ws://a:1", "ws://127.0.0.1:8000"])";
+  const auto config = parse_config_file(text, "c.toml");
+  ASSERT_FALSE(config);
+  EXPECT_THAT(config.error().message,
+              HasSubstr("v1 and v2 both name the server ws://127.0.0.1:8000"));
+}
+
 TEST(AdapterSettingsTest, ThresholdNeedsAScaleForItsDirection) {
   const auto get_direction = [](std::string_view keys) -> std::string {
     constexpr std::string_view kOldKeys = R"(kind = "delta", scale = -10, offset = 1)";
