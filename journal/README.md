@@ -25,6 +25,7 @@ What was tried, with its numbers, including failures and wrong guesses. [`docs/`
 - [Overload by small packets](decisions/brain/packet_overload.md)
 - [The packet path: MTU, speed and its limit](decisions/brain/packet_path.md)
 - [One receive path in shards, and its overload](decisions/brain/receive_shards.md)
+- [A surge at the limit of packets or decoding](decisions/brain/surge_admission.md)
 - [Scheduling and failover: what each mechanism gains](decisions/brain/scheduling.md)
 - [Timing margins: the last misses of the late start](decisions/brain/timing_margins.md)
 - [Porting the brain's timing rules from commit 1cf4112a](decisions/brain/timing_port.md)
@@ -92,6 +93,7 @@ What was tried, with its numbers, including failures and wrong guesses. [`docs/`
 ## Policy
 
 - [Decoding on arrival, and batches in shared memory](decisions/policy/decode_on_arrival.md)
+- [The gap between two batches of a Python worker](decisions/policy/batch_gap.md)
 - [Joining a model's actions to the committed motion](decisions/policy/openpi_join.md)
 - [Policy adapters: Python workers and openpi](decisions/policy/policy_adapters.md)
 - [Hiding secrets from a policy's process](decisions/policy/policy_isolation.md)

@@ -52,6 +52,8 @@ probe could fetch a chunk without its outputs and state, which the [review](../.
 
 ## Overload
 
+The preference for served robots was [later removed](surge_admission.md).
+
 A robot without a reply probes, and a released SDK sends copies, so random loss feeds itself. The shard knows from the core's replies which robots
 are served. Behind a backlog of 12 ms it opens one other packet for 16 of theirs, and behind 24 ms none. Probes have a quota of 4% of the CPU.
 The capacity is planned for 80% of the limit; shed robots and probes take the rest before they lower it. That costs a ninth of the estimate.

@@ -67,6 +67,8 @@ server, took 2.4-3.0 ms of CPU a request, and 6.2-6.8 in 0.4.0. The slow stand-i
 
 ## What stands in the way
 
+[Later work](batch_gap.md) met the targets, without the early commitment that this section calls for.
+
 - **The gap of 1.1 ms** is one round trip to the brain, on cold caches. Medians in microseconds: Python encodes and sends the reply in 350; the brain takes 500, of which 155 are the core,
   160 the next message, and the rest wake-ups and parsing; Python reads and builds the batch in 260. The timed wait also overshoots by 0.2-0.4 ms, which counts as idle. 95% needs
   0.85 ms. Only a scheduler that commits a batch before its predecessor ends can hide the round trip.
