@@ -35,8 +35,8 @@ struct Tensor {
   std::string data;  // Row-major and little-endian.
   // On the robot: when the sensor took the data, from read_robot_clock(). A chunk expires one
   // horizon after the oldest capture time of its observation. Without one, an image ages from when
-  // its data first appeared. Any other tensor that has changed continually from the start ages
-  // while it repeats its data and the arm moves. RobotTime::max() keeps a tensor valid.
+  // its data first appeared. A tensor of floats that has had noise from its start ages while it
+  // repeats its data and the arm moves. RobotTime::max() keeps a tensor valid.
   std::optional<RobotTime> capture_time = std::nullopt;
   // `capture_time` only says when a driver returned the data, so repeated data ages as well.
   bool is_capture_time_estimated = false;

@@ -197,8 +197,7 @@ std::vector<Tensor> PythonRuntime::convert_observation(const py::dict& values,
     if (!is_constant && frames_.contains(tensor.name) && is_empty_frame(tensor)) {
       throw py::value_error("observation \"" + tensor.name + "\" is empty, expected an image");
     }
-    tensor.is_capture_time_estimated = time == capture_times_s.end();
-    if (!tensor.is_capture_time_estimated) {
+    if (time != capture_times_s.end()) {
       tensor.capture_time = convert_capture_time(time->second);
     } else if (is_image(tensor)) {
       tensor.capture_time = frames_[tensor.name].add_frame(now, value, tensor);
@@ -209,6 +208,7 @@ std::vector<Tensor> PythonRuntime::convert_observation(const py::dict& values,
           readings_.try_emplace(tensor.name, kMinStreamReadingCount).first->second;
       readings.add_frame(now, value, tensor);
       tensor.capture_time = readings.is_stream() ? now : RobotTime::max();
+      tensor.is_capture_time_estimated = true;
     }
     if (!is_compressible(image_options_, tensor)) {
       total_bytes += tensor.data.size();

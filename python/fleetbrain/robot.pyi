@@ -285,7 +285,7 @@ class RobotRuntime:
         `jpeg` or `video` names, and 1 MiB of other tensors.
 
         Images age from this call, as do other tensors once they have had ten values in quick
-        succession. One that has changed from its start also ages while it repeats its data and the
+        succession. Floats that have had noise from their start also age while they repeat and the
         arm moves. The rest stay valid. `capture_times_s` overrides that
         by name: with a time of read_clock(), or with None for a tensor that stays valid.
 

@@ -1,6 +1,5 @@
 #include "api/api_handler.h"
 
-#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 #include <openssl/sha.h>
 
@@ -161,16 +160,17 @@ Result<> add_audit_entry(const Route& route, RouteRequest& request) {
   return {};
 }
 
-// The hash covers the whole request, so a key that is reused for another one suppresses nothing.
-std::string hash_request(const RouteRequest& request, std::string_view key) {
+// The id covers the whole request, so a key that is reused for another request suppresses nothing.
+std::string compute_write_id(const RouteRequest& request) {
   constexpr std::size_t kWriteIdBytes = 16;
-  std::string body = request.http.body;
+  const HttpRequest& http = request.http;
+  const std::string_view key = find_header(http.headers, kIdempotencyKeyHeader).value_or("");
   if (key.empty()) {
-    std::erase_if(body, absl::ascii_isspace);  // Another client can have repeated the write.
+    return {};
   }
   const std::string text =
       fmt::format("{}\n{}\n{}\n{}", key, request.token != nullptr ? request.token->name : "",
-                  request.http.target, body);
+                  http.target, http.body);
   std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
   SHA256(reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest.data());
   return {digest.begin(), digest.begin() + kWriteIdBytes};
@@ -179,11 +179,10 @@ std::string hash_request(const RouteRequest& request, std::string_view key) {
 Result<> run_route(const Route& route, RouteRequest& request, const HttpCallback& callback) {
   if (!route.action.empty()) {
     RETURN_IF_ERROR(add_audit_entry(route, request));
-    const auto key = find_header(request.http.headers, kIdempotencyKeyHeader).value_or("");
-    (key.empty() ? request.content_hash : request.write_id) = hash_request(request, key);
+    request.write_id = compute_write_id(request);
     // Its client may have timed out and moved on, although the connection is open.
     if (constexpr Duration kMaxKeylessAge = 1s;
-        key.empty() && request.http.unread_time > kMaxKeylessAge) {
+        request.write_id.empty() && request.http.unread_time > kMaxKeylessAge) {
       callback(request.now, make_problem_response(429, "this server read the request too late"));
       return {};
     }
@@ -277,6 +276,11 @@ void ApiHandler::call_ledger(BrainTime now, proto::LedgerRequest request, HttpCa
                                         ? renderer(response)
                                         : make_problem_response(response));
                          });
+}
+
+bool is_keyless_action(const HttpRequest& request) {
+  return request.method == "POST" && !request.target.ends_with("/tasks") &&
+         find_header(request.headers, kIdempotencyKeyHeader).value_or("").empty();
 }
 
 HttpResponse make_problem_response(const proto::LedgerResponse& response) {

@@ -24,9 +24,7 @@ struct RouteRequest {
   const SiteConfig* site = nullptr;
   const ApiToken* token = nullptr;               // Set if the route has a role.
   std::optional<proto::AuditEntry> audit_entry;  // Set if the route has an action.
-  // If the route has an action, the first is set with an Idempotency-Key, and the second without.
-  std::string write_id;
-  std::string content_hash;
+  std::string write_id;  // Set if the route has an action, and the request an Idempotency-Key.
 };
 
 // Either returns an Error, which becomes a 400 response, or arranges for `callback` to run once.
@@ -85,6 +83,9 @@ inline constexpr Duration kLedgerTimeout = 3s;
 
 // A client repeats its value in each attempt of one write.
 inline constexpr const char* kIdempotencyKeyHeader = "Idempotency-Key";
+
+// True for a POST without that header, unless it is a submission, whose ids identify it.
+bool is_keyless_action(const HttpRequest& request);
 
 // The problem response for a LedgerResponse whose status is not STATUS_OK.
 HttpResponse make_problem_response(const proto::LedgerResponse& response);

@@ -59,7 +59,6 @@ RouteHandler record_after_success(ApiHandler& api, RouteHandler handler, std::st
     proto::LedgerRequest call;
     call.mutable_record_action();
     call.set_write_id(request.write_id);
-    call.set_content_hash(request.content_hash);
     *call.mutable_audit_entry() = request.audit_entry.value_or(proto::AuditEntry());
     if (!target.empty()) {
       call.mutable_audit_entry()->set_target(target);

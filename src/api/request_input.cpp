@@ -109,7 +109,6 @@ proto::LedgerRequest make_site_request(const RouteRequest& request) {
     *ledger_request.mutable_audit_entry() = *request.audit_entry;
   }
   ledger_request.set_write_id(request.write_id);
-  ledger_request.set_content_hash(request.content_hash);
   return ledger_request;
 }
 

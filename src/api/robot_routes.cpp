@@ -295,10 +295,11 @@ Result<> set_robot_access(ApiHandler& api, const RouteRequest& request, HttpCall
           return callback(now, make_problem_response(current));
         }
         // Enrolling keeps the generation, so a duplicate of this write would still match after it.
-        // Only an outdated `expected_generation` or a recorded write suppresses another attempt.
+        // Only an outdated `expected_generation` or a recorded write_id suppresses another attempt.
         const std::uint32_t generation = current.robot().key_generation();
         const bool is_redundant = IsDisabled && current.robot().mode() == ROBOT_MODE_DISABLED;
-        if (is_redundant && expected_generation.value_or(generation) < generation) {
+        if (is_redundant &&
+            (write.write_id().empty() || expected_generation.value_or(generation) < generation)) {
           return callback(now, render_robot(current));
         }
         if (!is_redundant && expected_generation && *expected_generation != generation) {

@@ -137,6 +137,7 @@ Result<> set_task_priority(ApiHandler& api, const RouteRequest& request, HttpCal
   RETURN_IF_ERROR(change);
   proto::LedgerRequest call = make_site_request(request);
   (*call.mutable_set_task_priority() = *change).set_id(request.parameters.at("id"));
+  call.mutable_set_task_priority()->set_lacks_key(request.write_id.empty());
   api.call_ledger(request.now, std::move(call), std::move(callback), render_task);
   return {};
 }

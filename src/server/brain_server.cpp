@@ -30,6 +30,12 @@
 namespace fleetbrain {
 namespace {
 
+HttpServerSettings make_api_settings(const ConfigFile& file) {
+  HttpServerSettings settings = file.server.api;
+  settings.can_undo_write = is_keyless_action;
+  return settings;
+}
+
 constexpr Duration kMismatchLogPeriod = 2s;
 constexpr Duration kNamePollPeriod = 250ms;
 constexpr Duration kDirectoryPollPeriod = 250ms;
@@ -54,7 +60,7 @@ class BrainServer {
             data_directory != nullptr ? data_directory->get_pinned_path() : std::filesystem::path(),
             config_.file.get_secrets_directory()),
         api_(cluster_, config_.tokens, ledger_),
-        http_(loop_, config_.file.server.api,
+        http_(loop_, make_api_settings(config_.file),
               [this](BrainTime now, const HttpRequest& request, const HttpCallback& callback) {
                 api_.handle_request(now, request, callback);
               }) {}
@@ -185,8 +191,7 @@ class BrainServer {
       return reply;
     }
     const Result<> result = command.has_is_draining()
-                                ? drain_->handle_request(command.is_draining(), command.write_id(),
-                                                         command.content_hash())
+                                ? drain_->set_draining(command.is_draining(), command.write_id())
                                 : Result<>();
     const HttpResponse response = render_action_result(result);
     reply.set_http_status(response.status);
@@ -209,9 +214,8 @@ class BrainServer {
       add_action_route(is_draining ? "drain" : "resume",
                        [this, is_draining](const RouteRequest& request,
                                            const HttpCallback& callback) -> Result<> {
-                         callback(request.now,
-                                  render_action_result(drain_->handle_request(
-                                      is_draining, request.write_id, request.content_hash)));
+                         callback(request.now, render_action_result(drain_->set_draining(
+                                                   is_draining, request.write_id)));
                          return {};
                        });
     }
@@ -350,7 +354,7 @@ class BrainServer {
     api_.update_config(cluster_);
     api_.update_tokens(config_.tokens);
     api_threads_.update_config(cluster_, config_.tokens);
-    http_.update_settings(config_.file.server.api);
+    http_.update_settings(make_api_settings(config_.file));
     watchdog_.set_drain_timeout(config_.file.server.drain_timeout);
   }
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "ledger/state/keyless_writes.h"
 #include "support/common/check.h"
 #include "support/logging/log.h"
 
@@ -22,37 +21,29 @@ DrainController::DrainController(EventLoop& loop, ChunkService& chunks, LedgerSe
       http_(http),
       timer_(loop, [this](BrainTime now) { continue_shutdown(now); }) {}
 
-Result<> DrainController::handle_request(bool is_draining, const std::string& write_id,
-                                         const std::string& content_hash) {
-  const BrainTime now = read_brain_clock();
-  const std::string& id = write_id.empty() ? content_hash : write_id;
-  const auto previous = std::ranges::find(writes_, id, &decltype(writes_)::value_type::first);
-  if (previous != writes_.end() && !write_id.empty()) {
+Result<> DrainController::set_draining(bool is_draining, const std::string& write_id) {
+  if (std::ranges::count(write_ids_, write_id) > 0) {
     return {};
-  }
-  if (previous != writes_.end() && now - previous->second < kMaxCopyDelay &&
-      is_draining != drain_start_time_.has_value()) {
-    return Error{kPossibleCopyMessage};
   }
   if (!is_draining && is_shutting_down()) {
     return Error{"the brain has received SIGTERM and is stopping"};
   }
-  writes_.emplace_front(id, now);
-  writes_.resize(std::min(writes_.size(), kMaxDrainWriteIdCount));
-  set_draining(is_draining);
-  return {};
-}
-
-void DrainController::set_draining(bool is_draining) {
+  if (!write_id.empty()) {
+    write_ids_.push_back(write_id);
+  }
+  if (write_ids_.size() > kMaxDrainWriteIdCount) {
+    write_ids_.pop_front();
+  }
   chunks_.set_draining(is_draining);
   drain_start_time_ =
       is_draining ? std::optional(drain_start_time_.value_or(read_brain_clock())) : std::nullopt;
   log_event(LogLevel::kInfo, is_draining ? "draining" : "resumed",
             {{"robot_count", static_cast<std::int64_t>(chunks_.get_status().robot_count)}});
+  return {};
 }
 
 void DrainController::start_shutdown(Duration drain_timeout) {
-  set_draining(true);
+  CHECK(set_draining(true));
   const BrainTime now = read_brain_clock();
   shutdown_.emplace(*drain_start_time_, now + drain_timeout);
   continue_shutdown(now);

@@ -17,16 +17,14 @@ class DrainController {
   DrainController(EventLoop& loop, ChunkService& chunks, LedgerService& ledger,
                   const HttpServer& http);
 
-  // Fails to resume a brain that is shutting down. A copy of a recent request changes nothing.
-  // The strings are those of RouteRequest.
-  Result<> handle_request(bool is_draining, const std::string& write_id,
-                          const std::string& content_hash);
+  // Fails to resume a brain that is shutting down. Does nothing if `write_id` is not empty, and is
+  // that of a recent successful call.
+  Result<> set_draining(bool is_draining, const std::string& write_id = {});
   // Ends by stopping `loop`. Requires !is_shutting_down().
   void start_shutdown(Duration drain_timeout);
   [[nodiscard]] bool is_shutting_down() const { return shutdown_.has_value(); }
 
  private:
-  void set_draining(bool is_draining);
   void continue_shutdown(BrainTime now);
 
   EventLoop& loop_;
@@ -36,7 +34,7 @@ class DrainController {
   LoopTimer timer_;
   std::optional<BrainTime> drain_start_time_;
   std::optional<ShutdownSequence> shutdown_;
-  std::deque<std::pair<std::string, BrainTime>> writes_;  // By id or content hash, newest first.
+  std::deque<std::string> write_ids_;  // Oldest first.
 };
 
 }  // namespace fleetbrain

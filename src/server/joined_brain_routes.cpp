@@ -30,7 +30,6 @@ Result<> relay_command(LedgerService& ledger, std::optional<bool> is_draining,
   proto::BrainCommand& command = *query.mutable_command();
   command.set_brain_id(*brain_id);
   command.set_write_id(request.write_id);
-  command.set_content_hash(request.content_hash);
   if (is_draining) {
     command.set_is_draining(*is_draining);
   }

@@ -1,6 +1,5 @@
 // All attempts of a write with one Idempotency-Key take effect once.
 
-#include "ledger/state/keyless_writes.h"
 #include "ledger/state/task_operator_actions.h"
 #include "ledger/state/write_table.h"
 #include "task_fixture.h"
@@ -57,52 +56,6 @@ TEST_F(IdempotencyKeyTest, WithoutAKeyAnEarlierPriorityDoesNotReturn) {
   post_json(kPriorityPath, R"({"priority":1})", 409);
   EXPECT_EQ(get_task("a")["priority"], 900);
   EXPECT_EQ(post_with_key("2", kPriorityPath, R"({"priority":1})")["priority"], 1);
-}
-
-TEST_F(IdempotencyKeyTest, WithoutAKeyALateCopyUndoesNoSetting) {
-  robot.sdk_version = "0.5.0";
-  robot.boot_robot();
-  using Write = std::pair<std::string, std::string>;
-  const Write takeover{"takeover", R"({"session":"0123456789abcdef"})"};
-  const Write other_takeover{"takeover", R"({"session":"fedcba9876543210"})"};
-  const auto post_action = [this](const Write& write, int expected_status) {
-    post_json(kSitePath + "/robots/1/" + write.first, write.second, expected_status);
-  };
-  for (const auto& [first, second] : {std::pair<Write, Write>{{"pause", ""}, {"resume", ""}},
-                                      {takeover, {"takeover/end", takeover.second}},
-                                      {{"takeover/end", ""}, other_takeover},
-                                      {{"disable", ""}, {"enroll", ""}}}) {
-    SCOPED_TRACE(first.first);
-    post_action(first, 200);
-    post_action(first, 200);  // A repetition has the definite answer.
-    post_action(second, 200);
-    const json state = get_json(kSitePath + "/robots/1");
-    post_action(first, 409);
-    for (const char* field : {"paused", "takeover", "key_generation"}) {
-      EXPECT_EQ(get_json(kSitePath + "/robots/1").at(field), state.at(field));
-    }
-  }
-  EXPECT_EQ(post_with_key("1", kSitePath + "/robots/1/disable")["mode"], "disabled");
-  post_action({"enroll", ""}, 409);
-}
-
-TEST_F(IdempotencyKeyTest, WithoutAKeyARedundantDisableIsRecordedForAnHour) {
-  post_with_key("1", kRobotPath + "/disable");
-  post_json(kRobotPath + "/disable", "");
-  post_with_key("2", kRobotPath + "/enroll");
-  site.advance_time(kMaxCopyDelay - 1s);
-  post_json(kRobotPath + "/disable", "", 409);
-  site.advance_time(1s);
-  EXPECT_EQ(post_json(kRobotPath + "/disable", "")["mode"], "disabled");
-}
-
-TEST_F(IdempotencyKeyTest, WithoutAKeyALateCopyKeepsANewTaskOfTheGroup) {
-  submit_group(kGroupSliceSize + 1);
-  EXPECT_EQ(post_json(kGroupPath + "/cancel", "")["open"], 0);
-  EXPECT_EQ(post_json(kGroupPath + "/cancel", "")["open"], 0);
-  submit_json({{"id", "z"}, {"group", "wave"}});
-  post_json(kGroupPath + "/cancel", "", 409);
-  EXPECT_EQ(get_task("z")["state"], "queued");
 }
 
 TEST_F(IdempotencyKeyTest, WithoutAKeyAnActionThatHasWaitedUnreadIsRefused) {

@@ -238,9 +238,8 @@ TEST_F(StatusRoutesTest, DelayedDuplicateOfEnrollOrDisableChangesNothing) {
   const std::string robot_path = kSitePath + "/robots/5";
   for (const std::string action :
        {"/enroll", "/disable", "/disable", "/enroll", "/enroll", "/disable", "/enroll"}) {
-    const std::string query = "?reason=" + std::to_string(ledger.requests.size());
     recorded_api.handle_request(
-        site.now, make_request("POST", robot_path + action + query),
+        site.now, make_request("POST", robot_path + action),
         [](BrainTime, const HttpResponse& response) { EXPECT_EQ(response.status, 200); });
     site.run_due_work();
     const json expected_robot = get_json(robot_path);

@@ -6,7 +6,6 @@ It records what the API and the SDK returned. contract_checks.py holds the expec
 import itertools
 import random
 import shutil
-import uuid
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import replace
@@ -203,9 +202,8 @@ class ContractProbe:
     def _move_robot(self, owner: int) -> None:
         """Drains every other brain until `owner` has the robot."""
         def send_action(action: str) -> None:
-            path = f"/v1/brain/{action}?reason={uuid.uuid4()}"  # An equal one could be a late copy.
             for brain in self._cluster.processes.keys() - {owner}:
-                self._cluster.api.send_request(brain, "POST", path)
+                self._cluster.api.send_request(brain, "POST", f"/v1/brain/{action}")
 
         send_action("drain")
         self._robot.run_until(lambda _: self._robot.runtime.get_status().owner_id == owner,

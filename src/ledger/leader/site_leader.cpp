@@ -411,7 +411,6 @@ proto::Operation SiteLeader::make_operation(const LedgerRequest& call) const {
     *operation.mutable_audit_entry() = call.audit_entry();
   }
   operation.set_write_id(call.write_id());
-  operation.set_content_hash(call.content_hash());
   return operation;
 }
 

@@ -2,9 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "ledger/state/keyless_writes.h"
 #include "ledger/state/responses.h"
-#include "ledger/state/site_state.h"
 #include "support/common/check.h"
 
 namespace fleetbrain {
@@ -46,8 +44,7 @@ void encode_report(const NodeContext& context, const ReplicaStatus& status,
 }
 
 Result<> change_members(BrainTime now, const NodeContext& context, Replica& replica,
-                        const proto::LedgerRequest& call) {
-  const proto::AdminRequest::ChangeMembers& request = call.admin_request().change_members();
+                        const proto::AdminRequest::ChangeMembers& request) {
   std::vector<BrainId> member_ids;
   for (const std::uint32_t member_id : request.members()) {
     if (context.config->find_brain(BrainId{member_id}) == nullptr) {
@@ -62,12 +59,8 @@ Result<> change_members(BrainTime now, const NodeContext& context, Replica& repl
       request.expected_voter_change_count() == status.voter_change_count &&
       std::ranges::equal(status.target_members, request.expected_target_members(), {},
                          &BrainId::value);
-  const bool is_change = !std::ranges::is_permutation(status.target_members, member_ids);
-  if (is_change && may_be_delayed_copy(replica.get_state().get_writes(), call.content_hash(),
-                                       to_unix_milliseconds(context.environment.get_wall_time()))) {
-    return Error{kPossibleCopyMessage};
-  }
-  if (is_change && !is_expected && !request.expected_target_members().empty()) {
+  if (!is_expected && !request.expected_target_members().empty() &&
+      !std::ranges::is_permutation(status.target_members, member_ids)) {
     return Error{"the members changed while the request was in flight; send it again"};
   }
   return replica.modify_raft().change_membership(now, member_ids);
@@ -83,10 +76,9 @@ Result<> force_recovery(BrainTime now, Replica& replica,
 }
 
 Result<> execute_on_replica(BrainTime now, const NodeContext& context, Replica& replica,
-                            const proto::LedgerRequest& call, proto::AdminReply& reply) {
-  const proto::AdminRequest& request = call.admin_request();
+                            const proto::AdminRequest& request, proto::AdminReply& reply) {
   if (request.has_change_members()) {
-    return change_members(now, context, replica, call);
+    return change_members(now, context, replica, request.change_members());
   }
   if (request.has_declare_lost()) {
     std::vector<BrainId> member_ids;
@@ -116,8 +108,7 @@ Result<> execute_on_replica(BrainTime now, const NodeContext& context, Replica& 
 
 proto::LedgerResponse execute_admin_request(BrainTime now, const NodeContext& context,
                                             ReplicaSupervisor& supervisor,
-                                            const proto::LedgerRequest& call) {
-  const proto::AdminRequest& request = call.admin_request();
+                                            const proto::AdminRequest& request) {
   proto::LedgerResponse response;
   proto::AdminReply& reply = *response.mutable_admin_reply();
   if (request.has_get_status()) {
@@ -131,7 +122,7 @@ proto::LedgerResponse execute_admin_request(BrainTime now, const NodeContext& co
   } else if (request.has_bootstrap()) {
     result = supervisor.bootstrap_group(now);
   } else if (!request.has_get_status() && !supervisor.access_replica(now, [&](Replica& replica) {
-               result = execute_on_replica(now, context, replica, call, reply);
+               result = execute_on_replica(now, context, replica, request, reply);
              })) {
     result = Error{fmt::format("the replica is stopped: {}", supervisor.get_status(now).detail)};
   }

@@ -7,6 +7,6 @@ namespace fleetbrain {
 // Executes an operator's request on this brain's replica.
 proto::LedgerResponse execute_admin_request(BrainTime now, const NodeContext& context,
                                             ReplicaSupervisor& supervisor,
-                                            const proto::LedgerRequest& call);
+                                            const proto::AdminRequest& request);
 
 }  // namespace fleetbrain

@@ -394,7 +394,7 @@ class LedgerNode::Implementation {
         read_current_snapshot(replica, request, std::move(callback));
       });
     } else if (request.has_admin_request()) {
-      callback(now, execute_admin_request(now, context_, *supervisor, request));
+      callback(now, execute_admin_request(now, context_, *supervisor, request.admin_request()));
     } else {
       supervisor->access_replica(now, [&](Replica& replica) {
         replica.handle_request(now, request, std::move(callback));

@@ -6,7 +6,6 @@
 #include "ledger/released_ids/released_tasks.h"
 #include "ledger/state/assignment_hold.h"
 #include "ledger/state/attempt_traces.h"
-#include "ledger/state/keyless_writes.h"
 #include "ledger/state/model_records.h"
 #include "ledger/state/responses.h"
 #include "ledger/state/state_records.h"
@@ -250,19 +249,7 @@ proto::LedgerResponse SiteState::apply_audited_operation(TaskTransaction& transa
     }
     previous_target = serialize_action_target(transaction, operation);
   }
-  const std::optional<bool> changes_setting =
-      transaction.has_version_5() && !operation.content_hash().empty()
-          ? predict_setting_change(transaction, operation)
-          : std::nullopt;
-  if (changes_setting == true && may_be_delayed_copy(writes_, operation.content_hash(), time_ms)) {
-    return make_error_response(proto::LedgerResponse::STATUS_CONFLICT, kPossibleCopyMessage);
-  }
   proto::LedgerResponse response = apply_operation(transaction, operation, time_ms);
-  if (changes_setting && is_ok(response) && response.group().next_id().empty()) {
-    proto::WriteRecord record;
-    record.set_time_ms(time_ms);
-    writes_.store_write(operation.content_hash(), record);
-  }
   if (is_ok(response) &&
       (!previous_target || previous_target != serialize_action_target(transaction, operation))) {
     audit_log_.append_entry(operation.audit_entry(), time_ms);

@@ -29,10 +29,4 @@ class TaskGroups {
   StateStore& store_;
 };
 
-// `response` is a successful result of read_group.
-inline bool has_cancellable_tasks(const proto::LedgerResponse& response) {
-  const auto& counts = response.group().task_counts();
-  return counts[proto::TASK_STATE_QUEUED] + counts[proto::TASK_STATE_ASSIGNED] > 0;
-}
-
 }  // namespace fleetbrain

@@ -161,7 +161,9 @@ proto::LedgerResponse cancel_group(TaskTransaction& transaction,
     }
   }
   proto::LedgerResponse response = groups.read_group(request.group());
-  if (task_ids.size() == kGroupSliceSize && has_cancellable_tasks(response)) {
+  const auto& counts = response.group().task_counts();
+  if (task_ids.size() == kGroupSliceSize &&
+      counts[TASK_STATE_QUEUED] + counts[TASK_STATE_ASSIGNED] > 0) {
     response.mutable_group()->set_next_id(task_ids.back());
   }
   return response;
@@ -178,10 +180,27 @@ proto::LedgerResponse set_task_priority(TaskTransaction& transaction,
     return is_change ? make_state_conflict(*task, "it will not run again")
                      : make_task_response(std::move(*task));
   }
-  if (is_change) {
-    if (!task->has_submitted_priority()) {
-      task->set_submitted_priority(task->priority());
-    }
+  // A delayed copy of an earlier request cannot be told from a new request with the same content.
+  auto& earlier = *task->mutable_keyless_priorities();
+  const bool is_keyless = request.lacks_key() && transaction.has_version_5();
+  const bool is_repeated = is_keyless && std::ranges::count(earlier, request.priority()) > 0;
+  if (is_repeated && is_change) {
+    return make_state_conflict(
+        *task,
+        fmt::format("an earlier request has set priority={}, and this one may be its delayed "
+                    "copy; if it is new, send it with an Idempotency-Key header",
+                    request.priority()));
+  }
+  if (is_keyless && !is_repeated) {
+    constexpr int kMaxKeylessPriorityCount = 16;
+    earlier.Add(request.priority());
+    earlier.erase(earlier.begin(),
+                  earlier.end() - std::min(earlier.size(), kMaxKeylessPriorityCount));
+  }
+  if (is_change && !task->has_submitted_priority()) {
+    task->set_submitted_priority(task->priority());
+  }
+  if (is_change || (is_keyless && !is_repeated)) {
     task->set_priority(request.priority());
     transaction.update_task(*task);
   }

@@ -20,6 +20,7 @@ enum class JournalWriteMode : std::uint8_t {
 struct SensorFrame {
   std::string_view tensor_name;
   RobotTime capture_time = RobotTime::max();  // The default stands for data that does not age.
+  bool is_repeated = false;  // The time is inferred from a noisy sensor's repeated reading.
 };
 
 // How the images of an observation may be encoded.

@@ -1,6 +1,7 @@
 #include "robot/session/frame_tracker.h"
 
 #include <algorithm>
+#include <cstring>
 #include <utility>
 
 #include "support/common/check.h"
@@ -12,10 +13,22 @@ constexpr std::uint32_t kMinImageExtent = 16;
 constexpr std::uint32_t kMaxChannelCount = 4;
 // For a capture time that was converted from a camera's own clock.
 constexpr Duration kMaxClockError = 50ms;
-// A tensor that has had this many values before its first rest is a stream. A sensor has noise,
-// whereas a goal or the pose of an item rests from the start.
-constexpr int kMinStreamValueCount = 10;
-constexpr Duration kMinRestTime = 500ms;
+// White noise reverses its direction in two of three samples, and a motion or a counter rarely.
+constexpr int kNoiseSampleCount = 20;
+constexpr int kMinReversalCount = 7;
+// Two observations within this time can share one reading.
+constexpr Duration kMaxReadingAge = 50ms;
+
+template <typename Element>
+double sum_elements(const std::string& data) {
+  double sum = 0;
+  for (std::size_t offset = 0; offset + sizeof(Element) <= data.size(); offset += sizeof(Element)) {
+    Element element = 0;
+    std::memcpy(&element, &data[offset], sizeof(element));
+    sum += element;
+  }
+  return sum;
+}
 
 // UTF-8 has no byte above 0xF4. Every image format's header has one, or a control character.
 bool is_text_byte(unsigned char byte) {
@@ -44,21 +57,27 @@ bool is_empty_frame(const Tensor& tensor) {
          (shape.size() == 3 && shape[2] <= kMaxChannelCount);
 }
 
-RobotTime FrameTracker::DataRecord::add_data(RobotTime now, const Tensor& tensor,
-                                             Duration motion_duration) {
+void FrameTracker::DataRecord::add_data(RobotTime now, const Tensor& tensor,
+                                        Duration motion_duration) {
   const std::size_t new_hash = std::hash<std::string>{}(tensor.data);
-  if (std::exchange(data_hash, new_hash) != new_hash) {
-    change_time = now;
-    change_motion_duration = motion_duration;
-    change_count += can_rest || change_count == kMinStreamValueCount ? 0 : 1;
+  if (std::exchange(data_hash, new_hash) == new_hash) {
+    has_rested |= now - change_time > kMaxReadingAge;
+    return;
   }
-  can_rest |= now - change_time > kMinRestTime;
-  if (!tensor.capture_time && is_image(tensor)) {
-    return change_time;
+  change_time = now;
+  change_motion_duration = motion_duration;
+  const bool is_double = tensor.element_type == ElementType::kFloat64;
+  if (!has_rested && !was_image && change_count < kNoiseSampleCount &&
+      (is_double || tensor.element_type == ElementType::kFloat32)) {
+    const double sum =
+        is_double ? sum_elements<double>(tensor.data) : sum_elements<float>(tensor.data);
+    const bool was_rising = std::exchange(is_rising, sum > std::exchange(element_sum, sum));
+    reversal_count += ++change_count > 2 && is_rising != was_rising ? 1 : 0;
   }
-  // A stream that measures the arm itself rests while the arm does.
-  const Duration age = motion_duration - change_motion_duration;
-  return change_count == kMinStreamValueCount && age > 0ns ? now - age : RobotTime::max();
+}
+
+bool FrameTracker::DataRecord::has_noise() const {
+  return change_count == kNoiseSampleCount && reversal_count >= kMinReversalCount;
 }
 
 Result<SensorFrame> FrameTracker::find_oldest_frame(RobotTime now, std::span<const Tensor> tensors,
@@ -74,12 +93,22 @@ Result<SensorFrame> FrameTracker::find_oldest_frame(RobotTime now, std::span<con
   SensorFrame oldest_frame;
   for (const Tensor& tensor : tensors) {
     RobotTime capture_time = tensor.capture_time.value_or(RobotTime::max());
+    bool is_repeated = false;
     DataRecord& record = records_[tensor.name];
     record.was_image |= is_image(tensor);
     if (tensor.capture_time != RobotTime::max() && record.was_image && is_empty_frame(tensor)) {
       result = Error{"tensor \"" + tensor.name + "\" is empty, expected an image"};
     } else if (!tensor.capture_time || tensor.is_capture_time_estimated) {
-      capture_time = std::min(capture_time, record.add_data(now, tensor, motion_duration));
+      record.add_data(now, tensor, motion_duration);
+      // A sensor that measures the arm itself can rest while the arm does.
+      const Duration repetition_age = motion_duration - record.change_motion_duration;
+      if (is_image(tensor)) {
+        capture_time = tensor.capture_time.value_or(record.change_time);
+      } else if (record.has_noise() && repetition_age > 0ns &&
+                 now - repetition_age < capture_time) {
+        capture_time = now - repetition_age;
+        is_repeated = true;
+      }
     }
     // A frame stays invalid when the clock reaches its time, because its age is unknown.
     FutureFrame& future_frame = future_frames_[tensor.name];
@@ -93,7 +122,7 @@ Result<SensorFrame> FrameTracker::find_oldest_frame(RobotTime now, std::span<con
                      " ms in the future, expected a time of CLOCK_BOOTTIME"};
     }
     if (capture_time < oldest_frame.capture_time) {
-      oldest_frame = {tensor.name, std::max(capture_time, RobotTime{})};
+      oldest_frame = {tensor.name, std::max(capture_time, RobotTime{}), is_repeated};
     }
   }
   RETURN_IF_ERROR(result);

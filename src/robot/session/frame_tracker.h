@@ -29,15 +29,19 @@ class FrameTracker {
  private:
   // Of a tensor's data without a measured capture time.
   struct DataRecord {
-    // Returns the latest time at which `tensor` can have been captured.
-    RobotTime add_data(RobotTime now, const Tensor& tensor, Duration motion_duration);
+    void add_data(RobotTime now, const Tensor& tensor, Duration motion_duration);
+    [[nodiscard]] bool has_noise() const;
 
     bool was_image = false;
     std::optional<std::size_t> data_hash;
     RobotTime change_time;  // When that data first appeared.
     Duration change_motion_duration{};
-    int change_count = 0;  // Stops once the tensor is a stream.
-    bool can_rest = false;
+    // Of the changes before the first rest, up to kNoiseSampleCount.
+    int change_count = 0;
+    int reversal_count = 0;
+    double element_sum = 0;
+    bool is_rising = false;
+    bool has_rested = false;
   };
 
   // A tensor's newest frame with a capture time in the future.

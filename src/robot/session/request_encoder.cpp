@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/conversion.h"
+#include "robot/session/frame_age.h"
 #include "support/common/check.h"
 
 namespace fleetbrain {
@@ -72,11 +73,8 @@ Result<> RequestEncoder::read_sensors(ChunkHeader& header, std::size_t byte_budg
   if (const SensorFrame frame = environment.get_oldest_frame(); frame.capture_time < now) {
     const Duration horizon = context_.options.horizon;
     const RobotTime expiry_time = frame.capture_time + horizon;
-    if (expiry_time <= now + std::min(context_.options.tick_period + turnaround, horizon / 2)) {
-      return Error{"stale observation: tensor \"" + std::string(frame.tensor_name) + "\" is " +
-                   std::to_string((now - frame.capture_time) / 1ms) + " ms old, and horizon is " +
-                   std::to_string(horizon / 1ms) + " ms"};
-    }
+    const Duration margin = std::min(context_.options.tick_period + turnaround, horizon / 2);
+    RETURN_IF_ERROR(check_frame_age(frame, now, horizon - margin, horizon));
     header.expiry_time = is_held ? header.expiry_time : expiry_time;
   }
   next_sensor_check_time_ = now + kSensorCheckInterval;

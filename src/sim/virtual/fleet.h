@@ -45,6 +45,9 @@ class Fleet {
   }
   // Call it when the site's ledger stops for a restore or a forced recovery.
   void record_ledger_reset(Duration now, std::uint32_t site);
+  [[nodiscard]] bool has_had_ledger_reset(std::uint32_t site) const {
+    return reset_sites_.contains(site);
+  }
   // The robots whose journal was an old or second copy at a reset, before the ledger could tell
   // them.
   [[nodiscard]] std::vector<std::uint32_t> list_rolled_back_robot_ids(std::uint32_t site) const;

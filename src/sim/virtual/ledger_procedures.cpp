@@ -105,11 +105,9 @@ Procedure LedgerProcedures::plan_member_change(std::size_t member_count) {
 ProcedureStep LedgerProcedures::request_members(const BrainList& members) {
   return context_.repeat_request(
       site_,
-      [this, members] {
-        // The reason tells the request from a delayed copy of an earlier one.
-        return OperatorRequest{
-            "/ledger/members?reason=" + std::to_string(context_.get_time() / 1ms),
-            {{"members", members}, {"accept_no_fault_tolerance", true}}};
+      [=] {
+        return OperatorRequest{"/ledger/members",
+                               {{"members", members}, {"accept_no_fault_tolerance", true}}};
       },
       [this](const HttpResponse& response) {
         if (response.status == 202) {

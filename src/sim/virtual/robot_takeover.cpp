@@ -82,9 +82,10 @@ class TakeoverPlanner {
   // For a session that another one has replaced. A deposed leader can accept its step, but has no
   // observation for it. A reset can erase the replacement, or the robot.
   ProcedureStep expect_refusal() {
-    const bool has_reset = std::ranges::any_of(context_.scenario.faults, is_ledger_reset);
     return post_until("/step", {{"session", get_session()}},
-                      [has_reset](int status) { return status == 409 || has_reset; });
+                      [&context = context_, site = location_.site](int status) {
+                        return status == 409 || context.fleet.has_had_ledger_reset(site);
+                      });
   }
 
   // The gripper only closes, because the arm must not drop an item.
@@ -142,9 +143,7 @@ Procedure plan_late_release(OperatorContext& context, std::uint32_t fault_index)
           context.history.record_event(
               TakeoverEvent{context.get_time(), robot, TakeoverStep::kLateRelease});
         } else if (response.status == 200 && !json::parse(response.body).at("takeover").is_null()) {
-          // The reason tells the request from a delayed copy of an earlier one.
-          *request = {fmt::format("{}/takeover/end?reason={}", read.path, context.get_time() / 1ms),
-                      json::object()};
+          *request = {read.path + "/takeover/end", json::object()};
         }
         return false;
       })};

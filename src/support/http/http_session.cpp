@@ -4,6 +4,7 @@
 #include <netinet/tcp.h>
 
 #include <boost/asio/ssl/stream.hpp>
+#include <boost/asio/steady_timer.hpp>
 #include <boost/asio/write.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http/parser.hpp>
@@ -145,6 +146,7 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
     parser_->header_limit(kMaxHeaderBytes);
     parser_->body_limit(kMaxHttpBodyBytes);
     is_idle_ = true;
+    ready_time_ = read_brain_clock();
     header_bytes_ = 0;
     parse_input();
   }
@@ -264,11 +266,31 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
   void dispatch_request() {
     const tcp_info info = request_.method == "POST" ? read_tcp_info(get_socket()) : tcp_info{};
     request_.unread_time = info.tcpi_last_data_recv * 1ms;
-    if (is_stale_request(info, state_->settings)) {
-      send_response(make_problem_response(429, "this server read the request too late"),
-                    /*keeps_alive=*/false);
-      return;
+    const HttpServerSettings& settings = state_->settings;
+    if (is_stale_request(info, settings)) {
+      return refuse_late_request();
     }
+    if (settings.can_undo_write == nullptr || !settings.can_undo_write(request_) ||
+        read_brain_clock() - ready_time_ <= settings.max_closed_write_age) {
+      return call_handler();
+    }
+    // The client's FIN can need a retransmission of its own, or a further call of a proxy.
+    constexpr Duration kMinFinWaitTime = 20ms;
+    const auto timer = std::make_shared<asio::steady_timer>(get_socket().get_executor(),
+                                                            kMinFinWaitTime + 2us * info.tcpi_rtt);
+    timer->async_wait([self = this->shared_from_this(), timer](ErrorCode) {
+      const tcp_info current = read_tcp_info(self->get_socket());
+      self->request_.unread_time = current.tcpi_last_data_recv * 1ms;
+      current.tcpi_state == TCP_ESTABLISHED ? self->call_handler() : self->refuse_late_request();
+    });
+  }
+
+  void refuse_late_request() {
+    send_response(make_problem_response(429, "this server read the request too late"),
+                  /*keeps_alive=*/false);
+  }
+
+  void call_handler() {
     request_.body = std::move(parser_->get().body());
     deadline_ = BrainTime::max();
     is_active_ = true;
@@ -353,6 +375,7 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
   Stream stream_;
   std::unique_ptr<ConnectionTable::Entry> entry_;  // Destroyed before `stream_`.
   BrainTime deadline_;
+  BrainTime ready_time_;  // When the session began to wait for the current request.
   boost::beast::flat_buffer input_;
   std::optional<RequestParser> parser_;
   HttpRequest request_;

@@ -31,7 +31,7 @@ cluster.start_brains()
 cluster.call_api("POST", f"{ROBOT_PATH}/enroll")
 generation = cluster.call_api("POST", f"{ROBOT_PATH}/disable")["key_generation"]
 require_condition(send_keyed_disable() == 200, "the first attempt did not succeed")
-cluster.call_api("POST", f"{ROBOT_PATH}/enroll", {"key_generation": generation})
+cluster.call_api("POST", f"{ROBOT_PATH}/enroll")
 status = send_keyed_disable()
 robot = cluster.call_api("GET", ROBOT_PATH)
 finish_case(

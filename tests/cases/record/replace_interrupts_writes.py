@@ -21,10 +21,9 @@ statuses = []
 
 def change_priorities(index):
     while not stop_event.wait(0.005):
-        # The reason tells a write from a delayed copy of an earlier one with the same priority.
         response = cluster.send_request(
             "POST",
-            f"{SITE_PATH}/tasks/{task_ids[index]}/priority?reason={len(statuses)}",
+            f"{SITE_PATH}/tasks/{task_ids[index]}/priority",
             {"priority": len(statuses) % 1000},
             brain_id=index % 4,
         )

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <cmath>
+
 namespace fleetbrain {
 namespace {
 
@@ -34,36 +36,44 @@ TEST(FrameTrackerTest, ImageWithoutACaptureTimeAgesFromItsLastChange) {
   EXPECT_EQ(tracker.find_oldest_frame(RobotTime{5s}, tensors)->tensor_name, "goal");
 }
 
-TEST(FrameTrackerTest, RepeatedReadingOfAStreamAgesWhileTheArmMoves) {
-  const Tensor python_image{"wrist", kUint8, {1, 1}, "a", RobotTime::max(), true};
-  for (Tensor tensor : {Tensor{"force", kUint8, {1}, "a"}, python_image}) {
-    FrameTracker tracker;
-    const auto find_time = [&](Duration now, Duration motion_duration) {
-      return tracker.find_oldest_frame(RobotTime{now}, {&tensor, 1}, motion_duration)->capture_time;
-    };
-    for (int second = 1; second <= 10; ++second) {
-      ++tensor.data[0];
-      EXPECT_EQ(find_time(second * 1s, 5s), RobotTime::max());
-    }
-    EXPECT_EQ(find_time(20s, 5s), RobotTime::max());
-    EXPECT_EQ(find_time(30s, 7s), RobotTime{28s});
-    ++tensor.data[0];
-    EXPECT_EQ(find_time(31s, 7s), RobotTime::max());
-    EXPECT_EQ(find_time(32s, 8s), RobotTime{31s});
-    tensor.capture_time = RobotTime::max();
-    tensor.is_capture_time_estimated = false;
-    EXPECT_EQ(find_time(33s, 9s), RobotTime::max());
-  }
+Tensor make_reading(float value) {
+  return {
+      "force", kFloat32, {1}, std::string(reinterpret_cast<const char*>(&value), sizeof(value))};
 }
 
-TEST(FrameTrackerTest, TensorThatRestedAtItsStartStaysValid) {
+TEST(FrameTrackerTest, RepeatedReadingOfANoisySensorAgesWhileTheArmMoves) {
   FrameTracker tracker;
-  Tensor pose{"item_pose", kUint8, {1}, "a"};
-  for (int index = 0; index < 100; ++index) {
-    pose.data[0] = static_cast<char>(std::clamp(index, 10, 50));
-    const Duration time = index * 100ms;
-    EXPECT_EQ(tracker.find_oldest_frame(RobotTime{time}, {&pose, 1}, time)->capture_time,
-              RobotTime::max());
+  Tensor tensor;
+  const auto find_time = [&](Duration now, Duration motion_duration) {
+    return tracker.find_oldest_frame(RobotTime{now}, {&tensor, 1}, motion_duration)->capture_time;
+  };
+  for (int index = 0; index < 20; ++index) {
+    tensor = make_reading(static_cast<float>(index % 3));
+    EXPECT_EQ(find_time(index * 100ms, 5s), RobotTime::max());
+  }
+  EXPECT_EQ(find_time(20s, 5s), RobotTime::max());
+  EXPECT_EQ(find_time(30s, 7s), RobotTime{28s});
+  tensor = make_reading(9);
+  EXPECT_EQ(find_time(31s, 7s), RobotTime::max());
+  EXPECT_EQ(find_time(32s, 8s), RobotTime{31s});
+  tensor.capture_time = RobotTime::max();
+  EXPECT_EQ(find_time(33s, 9s), RobotTime::max());
+}
+
+TEST(FrameTrackerTest, ValueWithoutNoiseStaysValidAtRest) {
+  const std::function<double(int)> signals[] = {
+      [](int index) { return index; },                    // A conveyor's encoder.
+      [](int index) { return std::sin(0.6 * index); },    // A motion of 1 Hz.
+      [](int index) { return index / 2 % 2; },            // A quantized value at an edge.
+      [](int index) { return std::max(index, 5) % 3; }};  // An item's pose, at rest at first.
+  for (const auto& signal : signals) {
+    FrameTracker tracker;
+    for (int index = 0; index < 100; ++index) {
+      const Tensor tensor = make_reading(static_cast<float>(signal(std::min(index, 50))));
+      const Duration time = index * 100ms;
+      ASSERT_EQ(tracker.find_oldest_frame(RobotTime{time}, {&tensor, 1}, time)->capture_time,
+                RobotTime::max());
+    }
   }
 }
 

@@ -105,11 +105,13 @@ def test_sensor_that_stops_publishing_stops_the_arm(cluster: LocalCluster) -> No
 class ForceSensorArm(ToyArm):
     """Its driver returns a new array in each call, with the last reading once it has failed."""
 
-    force = 0
+    force = 0.0
     has_failed = False
 
     def publish_observation(self) -> None:
-        self.force += not self.has_failed
+        if not self.has_failed:  # It reverses with each request, so that the test is not random.
+            request_count = self.runtime.get_status().counters.request_count
+            self.force = request_count % 2 + time.monotonic() % 0.01
         scene = [*self.item_position, *BIN_POSITION, self.is_holding, 0.1]
         self.runtime.set_observation(
             {"scene": np.array(scene, np.float32), "force": np.full(6, self.force)})
@@ -119,10 +121,11 @@ def test_driver_that_repeats_its_last_reading_stops_the_arm(cluster: LocalCluste
     with start_runtime(cluster) as runtime:
         arm = ForceSensorArm(runtime)
         cluster.run_command("task", "submit", "north", "a")
-        run_until(arm, lambda _: runtime.get_status().counters.request_count > 20)
+        run_until(arm, lambda _: runtime.get_status().counters.request_count > 25)
         arm.has_failed = True
         run_until(arm, lambda output: output.source == CommandSource.FALLBACK
                   and 'stale observation: tensor "force"' in runtime.get_status().refusal)
+        assert "give it a capture time" in runtime.get_status().refusal
         arm.has_failed = False
         run_until_cloud_control(arm)
 
