@@ -66,3 +66,10 @@ Tasks with labels that starve on a full brain are [fixed](../bugs/0.4.0/bug_labe
 `contended_two_streams` misses its rate on seed 2 (8.73 Hz against 9; 8.95 before the ported rules). `long_wan_crash` newly misses its recovery on seed 5, and
 `camera_300` another limit than before on seed 5. None was traced. `grey_failures` passes on seed 2 now, although no change was aimed at it.
 The power-on of workload sweep seed 83 is marginal for P5. The scheduler's misses have [their own traces](open_scheduler_scenario_misses.md).
+
+## Resets with takeovers
+
+Seeds 7100001-7104000 ran with the retention and takeover stages forced on. None violated P1, P2, P3 or P7. The one finding of P6, seed 7100132, is
+[a takeover that a restore and a failing journal both lost](../decisions/operations/takeover.md). 11 violated P4 and 6 P8. Of those of P4, six were read: one concerns the robot
+that was taken over, 0.1 s before a forced recovery, and none was traced to its cause. Seeds 7101229 and 7103218 have position jumps of 1.07 and 1.17. In each an arm and its clone
+jump by the same amount after a start from one journal, which matches [the fingers' return to the journaled width](limit_old_or_lost_journal.md); the joint was not confirmed.

@@ -69,3 +69,19 @@ of the checker's excuses. A leader of this release purges nothing before version
 
 - Without the records of its purges, a backup of 0.3.0 or 0.4.0 answers a reused id as a duplicate. 0.4.0 estimated such purges from the clock.
 - A tombstone is lost like any record that a restore erases. The robots' reports and the [recovery rule](recovery_rule.md) then protect the id.
+
+## The count of lines
+
+The work on wrong answers was to delete more lines of `src` than it adds. **It does not: it adds 663 more.** The method is the sum of
+`git show -M --numstat COMMIT -- src` over its commits, with comments, blank lines and `src/sim`. An earlier figure, about 140, had no recorded method, and could not be reproduced.
+
+| Part | Commits | Net lines |
+|---|---|---|
+| Permanent ids, and the deletion of old programs | faf65809, eb2eedbe, 3b4eb26e, 7bb64f98, 10a8673c, 3a9ba422 | -357 |
+| The choice of a history, and checksummed records | 5dbe75f3, 8db9d563, 590258af, f65c6d6a, fed6f273, 4ca7ee80 | +261 |
+| The first wrong defaults: feeds, backups, keyless writes, CSV, sensors, isolation | eeed04a1, 9c15399d, 6a5d5b14, 2d6dd394, eb4253dd, 68484203, 3a78459c, 8033814e, 1b2129e9, d0ea4c5c, 3580de43, 9013dc7d, ff842bfe, d5b443bd | +482 |
+| The last ones: abandoned writes, noisy sensors, CSV, takeovers, reinstatements | cc109672 to 9843340c, and "Refuse only keyless writes that their client has abandoned" | +277 |
+
+A search for more to delete found no way to close that gap. `released_ids/` has 716 lines, and each of its rules decides what a stored log or backup of 0.3.0 or 0.4.0 means. The other
+mentions of earlier releases read their files, refuse them, or serve 0.4.0. A scan for copied code found one identical run in `src`, of nine lines of declarations, and a scan
+for unused functions found only a few accessors. Dropping the stores of 0.3.0 and 0.4.0 that have purged would meet the number, and lose data.

@@ -55,3 +55,4 @@ So either the directory of the configuration is frozen, or new secrets in it are
 | Landlock without the right to read later files | Not built. Rights are inherited from ancestors, so it would also deny new files in `/tmp` and `$HOME` |
 
 The systemd unit and containers without user namespaces are frozen already. `secret add` and `token` write inside the hidden directory, and expose nothing.
+No rule about the path `secrets` helps either: a copy that is staged beside the configuration is readable before it becomes the secrets directory.
