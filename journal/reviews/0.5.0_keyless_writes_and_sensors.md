@@ -27,3 +27,9 @@ It did not run a reinstatement, a member change or a group cancellation.
 | A replaced operator's step may get any status in a scenario with a reset | **Wider than needed:** the reset can be of another site, or later |
 
 The author was told of each.
+
+## After 42650724
+
+That commit replaces the keyless rule, limits the ageing to floats with noise, narrows the operator's step, and lists the CSV case as a known issue.
+On a second run the arm with the counter completed its pick, the takeovers held as before, and every repeated keyless action was accepted, as the manual now says.
+The new refusal of a request whose client has closed its connection was not run.
