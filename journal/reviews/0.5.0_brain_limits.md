@@ -8,7 +8,7 @@ The review covers the commits from 719b661b to ebad2a15 that change admission, t
 | With a driver limit, a robot with a task is refused below the shed limit | 55 robots with tasks, and then 10 more: 64 are served, against 65 without a limit |
 
 Both are fixed. Sites exchange robots of equal rank until their fractions are equal (`LateSiteGetsItsFractionAtTheDriverLimit`). A robot with a task is admitted up to
-the shed limit, and the rule no longer applies to a brain at a low request rate whose policy is the limit. Those two changes have no test of their own.
+the shed limit (`RobotsWithTasksAreAdmittedUpToTheShedLimit`), and the rule no longer applies to a brain at a low request rate whose policy is the limit. That last change has no test of its own.
 
 Three real brains with a Python policy served one video arm through a worker's kill and pause, and the owner's pause and stop, without a fallback tick.
 Chunks with NaN or an infinity were refused with their cause. Tensor names with quotes, a backslash and non-ASCII letters, and empty and scalar tensors, arrived unchanged.

@@ -131,6 +131,18 @@ TEST_F(OverloadTest, LateSiteGetsItsFractionAtTheDriverLimit) {
   EXPECT_NEAR(count_served_robots(SiteId{1}), 10, 1);
 }
 
+TEST_F(OverloadTest, RobotsWithTasksAreAdmittedUpToTheShedLimit) {
+  core->set_driver_limits({.capacity_hz = 300, .spare_hz = 200});
+  for (const int count : {50, 20}) {
+    start_robots(count);
+    for (Robot& robot : robots) {
+      robot.has_task = true;
+    }
+    measure_steady_state(1s);
+  }
+  EXPECT_EQ(count_served_robots(SiteId{0}), 59);
+}
+
 TEST_F(OverloadTest, ServesOneRobotIfNoneFitsTheDriverLimit) {
   core->set_driver_limits({.capacity_hz = 4, .spare_hz = 200});
   start_robots(2);
