@@ -99,7 +99,7 @@ void OperatorSession::fill_sync_request(RobotTime now, proto::SyncRequest& reque
   // An operator can move an arm whose camera has failed or frozen, but is shown no old picture.
   if (const Result<> result = capture_tensors(now, header, state); !result) {
     state.clear_tensors();
-    observation.set_refusal(result.error().message);
+    observation.set_refusal((refusal_.empty() ? "" : refusal_ + "; ") + result.error().message);
   }
   std::erase_if(observations_, [&](const ChunkHeader& other) {
     return now - other.observation_time > 2 * options.horizon;

@@ -93,6 +93,16 @@ TEST_F(RobotTakeoverTest, WithholdsAFrozenFrameAndStillRunsCommands) {
   EXPECT_THAT(observation.refusal(), HasSubstr("stale observation: tensor \"camera\""));
 }
 
+TEST_F(RobotTakeoverTest, FrozenFrameDoesNotHideTheRefusalOfACommand) {
+  take_over_robot();
+  cluster.capture_time = cluster.get_time();
+  steer_joint(kArmJoint, 0);
+  command.set_speed_fraction(2);
+  cluster.run_for(2s);
+  EXPECT_THAT(observation.refusal(), HasSubstr("the command's speed"));
+  EXPECT_THAT(observation.refusal(), HasSubstr("stale observation"));
+}
+
 TEST_F(RobotTakeoverTest, ReachesTheTargetAtTheRequestedSpeed) {
   take_over_robot();
   cluster.run_for(1s);
