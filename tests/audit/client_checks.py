@@ -74,6 +74,11 @@ def check_task(calls: list[Call], feed_calls: list[Call], is_grasped: bool) -> I
         yield "api.two_outcomes"
     if "cancelled" in closed_states and is_grasped:
         yield "api.cancelled_but_executed"
+    for kind, has_effect in (("submit", bool(successes)), ("cancel", "cancelled" in closed_states)):
+        # docs/api.md: a request that got 429 has changed nothing.
+        statuses = {call.status for call in calls if call.kind == kind}
+        if has_effect and 429 in statuses and statuses.isdisjoint((0, 200, 201, 503)):
+            yield "api.refused_but_applied"
 
 
 def observe_feed_length(call: Call) -> Observation:

@@ -44,6 +44,7 @@ def find_failed_checks(steps: list[Step], latency_ns: int = 1) -> set[str]:
     ("api.stale_task", [make_page(0, PICK), make_read("started")]),
     ("api.two_outcomes", [make_read("failed"), make_page(0, PICK)]),
     ("api.cancelled_but_executed", [make_read("cancelled")]),
+    ("api.refused_but_applied", [make_submit(429), make_read("queued")]),
     ("api.unexpected_status", [make_submit(500)]),
     ("api.stale_feed", [make_page(0, PICK), make_page(0)]),
     ("api.stale_feed", [make_page(0, PICK), ("counts", None, None, 200, {"days": []})]),
@@ -69,6 +70,17 @@ def test_only_late_cancellation_may_get_429(latency_ns: int, detail: str,
                                             expected_checks: set[str]) -> None:
     steps: list[Step] = [("cancel", "a", None, 429, {"detail": detail})]
     assert find_failed_checks(steps, latency_ns) == expected_checks
+
+
+@pytest.mark.parametrize("other_status, expected_checks", [
+    (404, {"api.refused_but_applied"}), (503, set()), (0, set())])
+def test_late_cancellation_must_change_nothing(other_status: int,
+                                               expected_checks: set[str]) -> None:
+    steps: list[Step] = [
+        ("cancel", "b", None, 429, {"detail": "this server read the request too late"}),
+        ("cancel", "b", None, other_status, {}),
+        ("read", "b", None, 200, {"state": "cancelled", "payload": 0})]
+    assert find_failed_checks(steps, latency_ns=1_800_000_000) == expected_checks
 
 
 def test_record_must_end_with_final_read() -> None:

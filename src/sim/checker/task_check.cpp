@@ -27,13 +27,15 @@ bool includes_robot_id(const RunContext& context, const AppliedFault& applied, s
   });
 }
 
-// Whether a robot of `applied` was powered on within that fault's interval.
-bool has_power_on(const RunContext& context, const AppliedFault& applied) {
+// Whether `robot_id` was powered on within the interval of `applied`, at `min_time` or later.
+bool has_power_on(const RunContext& context, const AppliedFault& applied, std::uint32_t robot_id,
+                  Duration min_time) {
   return std::ranges::any_of(applied.robots, [&](std::uint32_t robot) {
     const auto activity = context.activity.robots.find(robot);
     return activity != context.activity.robots.end() &&
+           context.robots[robot].robot_id == robot_id &&
            std::ranges::any_of(activity->second.powered_times, [&](const Interval& powered) {
-             return applied.interval.contains_time(powered.start);
+             return powered.start >= min_time && applied.interval.contains_time(powered.start);
            });
   });
 }
@@ -417,7 +419,8 @@ bool has_restarted(const RunContext& context, std::uint32_t site, std::uint32_t 
     const FaultKind kind = applied.fault->kind;
     return (kind == FaultKind::kRobotRestart || kind == FaultKind::kRobotClone ||
             kind == FaultKind::kRobotRevoke ||
-            (kind == FaultKind::kRobotTakeover && has_power_on(context, applied))) &&
+            (kind == FaultKind::kRobotTakeover &&
+             has_power_on(context, applied, robot_id, interval.start))) &&
            applied.interval.start <= interval.end && interval.start <= applied.interval.end &&
            includes_robot_id(context, applied, site, robot_id);
   });

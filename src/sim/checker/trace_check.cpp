@@ -69,6 +69,10 @@ std::string compare_trace(const RobotHistory& robot, const TraceReadEvent& trace
   if (std::chrono::abs(trace.fallback - fallback) > tolerance) {
     return fmt::format("{} ms of fallback, not {}", trace.fallback / 1ms, fallback / 1ms);
   }
+  // An operator's chunks have no timings.
+  if (has_operator_observation(robot, period)) {
+    return {};
+  }
   // The chunks that ran and those that arrived bound the ones that the session accepted.
   const Interval outer_interval{interval.start - kEdgeTime, interval.end + tolerance};
   std::set<std::uint32_t> arrived_brains;
@@ -126,10 +130,7 @@ std::string find_trace_defect(const RobotHistory& robot, const TraceReadEvent& t
     if (period.task_id != trace.task_id) {
       continue;
     }
-    // An operator's chunks have no timings.
-    const std::string defect = has_operator_observation(robot, period.interval)
-                                   ? ""
-                                   : compare_trace(robot, trace, period.interval);
+    const std::string defect = compare_trace(robot, trace, period.interval);
     if (defect.empty()) {
       return {};
     }
