@@ -43,6 +43,13 @@ Result<> resolve_announced_address(const std::string& address, std::optional<End
   return {};
 }
 
+Result<> validate_name_option(std::string_view option, const std::string& name) {
+  if (const Result<> result = validate_name(name); !result) {
+    return Error{fmt::format("{}: {}", option, result.error().message)};
+  }
+  return {};
+}
+
 Result<> run_brain(const GlobalOptions& options, RunArguments arguments) {
   BrainOptions& brain = arguments.brain;
   brain.config_path = get_config_path(options);
@@ -52,8 +59,8 @@ Result<> run_brain(const GlobalOptions& options, RunArguments arguments) {
   RETURN_IF_ERROR(resolve_override(arguments.api_address, brain.api_listen_endpoint));
   if (!arguments.join.hosts.empty()) {
     JoinOptions& join = brain.join.emplace(arguments.join);
-    RETURN_IF_ERROR(join.zone.empty() ? Result<>() : validate_name(join.zone));
-    RETURN_IF_ERROR(validate_name(join.pool));
+    RETURN_IF_ERROR(join.zone.empty() ? Result<>() : validate_name_option("--zone", join.zone));
+    RETURN_IF_ERROR(validate_name_option("--pool", join.pool));
     RETURN_IF_ERROR(
         resolve_announced_address(arguments.announced_robot_address, join.robot_endpoint));
     RETURN_IF_ERROR(

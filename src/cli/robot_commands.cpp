@@ -224,7 +224,7 @@ Result<> run_list(const GlobalOptions& options, const RobotArguments& arguments)
   }
   print_rows(options, rows,
              {"id", "mode", "access_point", "interface", "owner", "standby", "turnaround_ms",
-              "task_id", "suspended", "quarantined", "reason"});
+              "task_id", "paused", "suspended", "quarantined", "reason"});
   return {};
 }
 
@@ -346,7 +346,8 @@ void add_robot_commands(CLI::App& app, const GlobalOptions& options) {
   CLI::App& list = group.add_command("list", "List a site's robots", run_list);
   list.add_option(
       "--mode", arguments.mode,
-      "Only this mode, or `local` (any without cloud control), `quarantined` or `suspended`");
+      "Only this mode, or `local` (any without cloud control), `quarantined`, `suspended`, "
+      "`paused` or `needs_help`");
   list.add_option("--access-point", arguments.access_point, "Only robots on this access point");
 
   CLI::App& show = group.add_command("show", "Show a robot, and why it is local", run_show);

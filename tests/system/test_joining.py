@@ -211,6 +211,6 @@ def test_refusal_names_its_cause(cluster: LocalCluster) -> None:
     assert "id=1: a [[brains]] table has it" in get_refusal(config_path, "--id", 1)
     assert "cannot join with --id 77" in get_refusal(
         create_joining_host(cluster, "real_policy", PYTHON_POLICY + JOINT_TABLE), "--id", 77)
-    assert "expected a name" in get_refusal(config_path, "--zone", "a b")
+    assert "--zone: expected a name" in get_refusal(config_path, "--zone", "a b")
     assert "other machines cannot connect" in get_refusal(
         config_path, "--robot-address", "0.0.0.0:7400")
