@@ -140,9 +140,9 @@ Result<BrainAddress> locate_brain(const GlobalOptions& options, const ConfigFile
   const auto client = ApiClient::create_client(options, config);
   RETURN_IF_ERROR(client);
   const std::string path = fmt::format("/v1/joined-brains/{}", brain_id.value);
-  Error error{
-      fmt::format("brain {} has not reported to a leader in the last {} s, and is not listed in {}",
-                  brain_id.value, BrainDirectory::kEntryLifetime / 1s, config.path.string())};
+  Error error{fmt::format(
+      "brain id={} has not reported to a leader in the last {} s, and is not listed in {}",
+      brain_id.value, BrainDirectory::kEntryLifetime / 1s, config.path.string())};
   for (std::size_t index = 0; index < rows->size(); ++index) {
     if (format_cell(rows->at(index).value("ledgers", Json())).find(":leader") ==
         std::string::npos) {
