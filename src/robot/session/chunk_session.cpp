@@ -268,6 +268,10 @@ void ChunkSession::handle_chunk(RobotTime now, const proto::Chunk& message) {
   refusal_.record_chunk_result(result ? Result<>() : result.error());
   is_held_ = message.is_hold();
   cycle_.suspend_until(now);
+  // The chunks of the requests in flight continue the late one, so none of them ends a fallback.
+  if (is_late && timing_.is_in_fallback(now) && get_link().has_spare_airtime()) {
+    cycle_.schedule_retry();
+  }
   if (!result || !*result) {
     schedule_retry(now);
     return;

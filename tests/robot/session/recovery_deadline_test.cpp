@@ -84,6 +84,24 @@ TEST(RecoveryDeadlineTest, TheFirstRequestOnALongRouteHasACopy) {
             1);
 }
 
+TEST(RecoveryDeadlineTest, ALateChunkInFallbackIsReplacedAlthoughARequestIsInFlight) {
+  ScriptedCluster cluster(make_long_horizon_options());
+  cluster.link_delay = 60ms;
+  cluster.run_for(3s);
+  cluster.get_core().notify_scene_change();
+  cluster.brains[0].modify_reply = [is_first = true](const proto::ChunkRequest& request,
+                                                     proto::DownlinkMessage& reply) mutable {
+    if (request.scene_version() == 1 && std::exchange(is_first, false)) {
+      reply.mutable_chunk()->set_start_delay_ns(Duration{100ms}.count());
+    }
+  };
+  ASSERT_TRUE(
+      cluster.run_until([&] { return cluster.get_status().counters.late_chunk_count > 0; }));
+  const RobotTime arrival_time = cluster.get_time();
+  cluster.run_for(5ms);
+  EXPECT_EQ(cluster.find_messages(kRequestCase, arrival_time - 5ms).size(), 1);
+}
+
 TEST(RecoveryDeadlineTest, ABootFollowsARoamingGapPromptly) {
   for (Duration duration = 100ms; duration < 400ms; duration += 30ms) {
     ScriptedCluster cluster;
