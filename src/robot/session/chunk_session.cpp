@@ -397,7 +397,7 @@ void ChunkSession::handle_probe_reply(RobotTime now, proto::ProbeReply message) 
   }
   deliveries_.handle_probe_reply(now);
   message.set_has_capacity(deliveries_.accepts_standby(
-      now, message.has_capacity(), cycle_.get_newest_sequence() > newest_replied_sequence_));
+      now, message, cycle_.get_newest_sequence() > newest_replied_sequence_));
   const bool was_owner_silent = update_detector().is_owner_silent();
   const GrantManager::Change change = context_.leases.handle_probe_reply(now, message);
   if (const auto& grant = context_.leases.get_active_grant();

@@ -84,10 +84,6 @@ void DeliveryMonitor::handle_probe_reply(RobotTime now) {
     return;
   }
   has_wait_timed_out_ = true;
-  const proto::PathFault fault = get_link().get_path().is_reply_awaited()
-                                     ? proto::PATH_FAULT_LOST_REQUESTS
-                                     : proto::PATH_FAULT_LOST_CHUNKS;
-  get_record().record_failure(now, fault, detector.get_failure_threshold());
   offer_move(now);
 }
 
@@ -171,7 +167,7 @@ void DeliveryMonitor::offer_move(RobotTime now) {
 
 // The link's loss rate excuses more failures only while the robot is covered.
 bool DeliveryMonitor::has_failed(RobotTime now) const {
-  if (is_lossy(now)) {
+  if (is_lossy(now) || has_wait_timed_out_) {
     return true;
   }
   return get_record().get_fault() != proto::PATH_FAULT_NONE &&
@@ -182,7 +178,7 @@ bool DeliveryMonitor::has_failed(RobotTime now) const {
 }
 
 // After a lasting fallback, no standby is worse than a path that has failed.
-bool DeliveryMonitor::accepts_standby(RobotTime now, bool has_capacity,
+bool DeliveryMonitor::accepts_standby(RobotTime now, const proto::ProbeReply& reply,
                                       bool has_unanswered_request) const {
   // The result of a trial in progress would not reach the next owner, which would repeat it.
   if (context_.leases.get_detector().get_trial_count() != 0 && has_unanswered_request &&
@@ -190,9 +186,9 @@ bool DeliveryMonitor::accepts_standby(RobotTime now, bool has_capacity,
     return false;
   }
   if (has_wait_timed_out_ || now - 2 * kMaxRecoveryStep > publisher_.get_coverage_end()) {
-    return has_capacity || has_failed(now);
+    return reply.has_capacity() || (has_failed(now) && !reply.is_stalled());
   }
-  return has_capacity && !has_standby_penalty(now);
+  return reply.has_capacity() && !has_standby_penalty(now);
 }
 
 bool DeliveryMonitor::handle_owner_change(RobotTime now) {
@@ -202,7 +198,8 @@ bool DeliveryMonitor::handle_owner_change(RobotTime now) {
   lossy_end_time_ = RobotTime::min();
   previous_fault_ = has_path_failed ? fault : proto::PATH_FAULT_NONE;
   previous_brain_ = get_link().get_path().get_brain();
-  get_record().record_departure(now, has_path_failed);
+  // A wait that has timed out without any loss is the brain's fault, and not the path's.
+  get_record().record_departure(now, previous_fault_ != proto::PATH_FAULT_NONE);
   get_link().select_path(context_.leases.get_active_grant()->endpoint, has_path_failed);
   owner_change_time_ = now;
   restart_wait();

@@ -29,8 +29,8 @@ class DeliveryMonitor {
   // `received_sequence` is that of the newest chunk that has arrived.
   void handle_owner_probe_reply(RobotTime now, const proto::ProbeReply& reply, bool was_silent,
                                 PlanSequence received_sequence);
-  // Whether the robot may move to the standby, which has replied with `has_capacity`.
-  [[nodiscard]] bool accepts_standby(RobotTime now, bool has_capacity,
+  // Whether the robot may move to the standby, which has sent `reply`.
+  [[nodiscard]] bool accepts_standby(RobotTime now, const proto::ProbeReply& reply,
                                      bool has_unanswered_request) const;
   // Selects the new owner's path. Returns true if the previous one has failed.
   bool handle_owner_change(RobotTime now);

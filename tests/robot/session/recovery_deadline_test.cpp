@@ -39,6 +39,25 @@ TEST(RecoveryDeadlineTest, AnOwnerThatLosesRequestsIsLeftForAFullStandbyBeforeTh
   EXPECT_EQ(cluster.count_fallback_ticks(fault_time), 0);
 }
 
+TEST(RecoveryDeadlineTest, AStalledOwnerIsNoPathFaultAndIsNotLeftForAStalledStandby) {
+  for (const bool is_standby_stalled : {false, true}) {
+    RobotOptions options = make_test_options();
+    options.horizon = 3s;
+    ScriptedCluster cluster(options);
+    cluster.run_for(3s);
+    cluster.brains[0].schedule.set_planned_hold_time_ms(30);
+    cluster.brains[0].hold_time = 900ms;
+    cluster.brains[0].is_stalled = true;
+    cluster.brains[1].is_stalled = is_standby_stalled;
+    cluster.brains[1].has_capacity = false;
+    cluster.run_for(800ms);
+    EXPECT_EQ(cluster.get_status().owner_id, BrainId{is_standby_stalled ? 0U : 1U});
+    for (const SentMessage& sync : cluster.find_messages(kSyncCase)) {
+      EXPECT_EQ(sync.message.sync_request().link().path_fault(), proto::PATH_FAULT_NONE);
+    }
+  }
+}
+
 TEST(RecoveryDeadlineTest, AnOutageOfAnyLengthMovesNoRobot) {
   RobotOptions options = make_test_options();
   for (Duration duration = 50ms; duration < 1500ms; duration += 25ms) {
