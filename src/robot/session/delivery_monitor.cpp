@@ -105,7 +105,7 @@ void DeliveryMonitor::handle_reply(RobotTime now, bool is_late) {
     }
     return;
   }
-  loss_start_time_ = get_link().get_path().get_unconfirmed_request_time();
+  loss_start_time_ = get_link().get_path().get_unconfirmed_request_time(loss_start_time_);
   DeliveryRecord& record = get_record();
   record.record_reply(now, /*ends_fallback=*/now < publisher_.get_gap_end());
   if (now - kRecoveryTimeLimit > std::max(record.get_failure_time(), move_time_)) {
@@ -116,7 +116,7 @@ void DeliveryMonitor::handle_reply(RobotTime now, bool is_late) {
 void DeliveryMonitor::handle_owner_probe_reply(RobotTime now, const proto::ProbeReply& reply,
                                                bool was_silent, PlanSequence received_sequence) {
   if (reply.pending_sequence() > received_sequence.value) {
-    loss_start_time_ = get_link().get_path().get_unconfirmed_request_time();
+    loss_start_time_ = get_link().get_path().get_unconfirmed_request_time(loss_start_time_);
   }
   if (was_silent) {
     outage_end_time_ = now;

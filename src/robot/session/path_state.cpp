@@ -264,10 +264,12 @@ bool PathState::has_missing_request() const {
   });
 }
 
-RobotTime PathState::get_unconfirmed_request_time() const {
+RobotTime PathState::get_unconfirmed_request_time(RobotTime min_time) const {
   RobotTime time = RobotTime::max();
   for (const Request& request : requests_) {
-    time = request.sequence > arrived_sequence_ ? request.send_time : time;
+    if (request.sequence > arrived_sequence_ && request.send_time >= min_time) {
+      time = request.send_time;
+    }
   }
   return time;
 }

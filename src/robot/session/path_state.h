@@ -80,8 +80,8 @@ class PathState {
   [[nodiscard]] bool is_reply_awaited() const { return requests_[0].sequence > arrived_sequence_; }
   // A request after the newest one that has arrived is probably lost.
   [[nodiscard]] bool has_missing_request() const;
-  // Of the oldest request after the newest one that has arrived; RobotTime::max() without any.
-  [[nodiscard]] RobotTime get_unconfirmed_request_time() const;
+  // Of the oldest such request since `min_time`, lost or not; RobotTime::max() without any.
+  [[nodiscard]] RobotTime get_unconfirmed_request_time(RobotTime min_time) const;
   [[nodiscard]] bool is_request_fragmented() const;
   [[nodiscard]] bool is_request_large() const {
     return requests_[0].byte_count > kLargeRequestBytes;

@@ -1,5 +1,6 @@
 #include "protocol/recovery_limit.h"
 #include "robot/robot_fixture.h"
+#include "robot/session/path_state.h"
 
 namespace fleetbrain {
 namespace {
@@ -71,6 +72,20 @@ TEST(RecoveryDeadlineTest, AnOutageOfAnyLengthMovesNoRobot) {
     cluster.run_for(1s);
     EXPECT_EQ(cluster.get_status().owner_id, BrainId{0}) << duration / 1ms;
   }
+}
+
+TEST(RecoveryDeadlineTest, AReplyAfterAnOutageDoesNotCountTheRequestsThatItLost) {
+  PathState path({}, /*max_jitter=*/50ms);
+  const RobotTime start_time{1h};
+  proto::ChunkRequest request;
+  for (int index = 0; index < 3; ++index) {
+    request.set_sequence(index + 1);
+    path.record_request(start_time + index * 1s, request, /*max_pacing_time=*/0ns);
+  }
+  path.record_reply(start_time + 2s, /*sequence=*/1, {}, /*is_chunk=*/true);
+  EXPECT_EQ(path.get_unconfirmed_request_time(start_time), start_time + 1s);
+  EXPECT_EQ(path.get_unconfirmed_request_time(start_time + 2s), start_time + 2s);
+  EXPECT_EQ(path.get_unconfirmed_request_time(RobotTime::max()), RobotTime::max());
 }
 
 TEST(RecoveryDeadlineTest, ALinkThatPassesOnlyTheMinimumSizeGetsItWithinTheFailoverTime) {
