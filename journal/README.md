@@ -57,6 +57,7 @@ What was tried, with its numbers, including failures and wrong guesses. [`docs/`
 - [The brain sets the start time](decisions/link/late_start.md)
 - [Link control](decisions/link/link_control.md)
 - [Judging a path by its chunks](decisions/link/path_state.md)
+- [One deadline for a robot without chunks](decisions/link/recovery_deadline.md)
 - [Margin on P4](decisions/link/recovery_margin.md)
 - [The tails of failovers, link returns and power-ons](decisions/link/recovery_tails.md)
 - [The robot's start delay, failover and continuity](decisions/link/robot_session.md)

@@ -23,12 +23,18 @@ before those rules, so the rate did not fall measurably. The fuzzer has gained v
 | Seeds | Cause |
 |---|---|
 | 23345, 26149 | [Fixed since](../bugs/0.5.0/bug_takeover_never_ends_behind_policer.md) |
-| 20550, 21096 | Requests after a failover exceed a tight policer. The robot takes that for a fault of the path and moves again, which resets its count of losses. Keeping the count gave 9 violations against 11 in 66 reruns, and was not kept |
-| 21483, 22658 | Scene changes, with a key frame behind a policer or with frames that take 200 ms |
-| 21570 | A stalled owner at a horizon of 2 s, among other faults. Its end was not traced |
-| 22739 | An owner fails during the slow start, whose period is 1 s at this rate |
-| 27214 | A failover behind a policer, and then two scene changes |
-| 4583 | An owner fails on a busy link with 5% loss, where the five rounds of probes are a round trip apart. [Sending them together](../decisions/link/recovery_tails.md#what-failed) harmed contended cells |
+
+With [one deadline](../decisions/link/recovery_deadline.md), **5 of the seeds 50001-60000 violate P4** (50844, 53111, 57472, 57957, 59620), and 17 P8. The target is still missed.
+Except for 50844 they take 2,018-2,201 ms, and were not traced. Five reruns of the P8 seeds were traced, and none has a move that the deadline caused.
+These causes of P4 remain in reruns of slow schedules:
+
+| Schedule, `seed` | Cause |
+|---|---|
+| 21570, 15 | The owner's batch is late, so it reports a trial, and the robot waits for the sake of P8. With four workers the stall shows after 1.8 s |
+| 41519, 5; 42271, 6 | A takeover ends, and no ledger answers for seconds |
+| 42803, 12 | The owner sheds the arm, and each standby is full |
+| 42398, 11; 40903; 21096 | Scene changes void the first chunks, at a turnaround of 350 ms or more |
+| 4583, 16 | Both brains fail on a busy link with a round trip of 160 ms, where the rounds that confirm it are a round trip apart |
 
 ## Causes
 
@@ -40,7 +46,6 @@ The named scenarios are expected failures in `tests/sim/virtual/regressions/`.
 | P8 | 900000429, 900002413, 900002494, 900007239 | A slow input's first quarantine lasts one period, and a kill or a pause then hides the next trial's result | [An excused trial no longer passes](../bugs/0.4.0/bug_long_batch_passes_trial.md); 900007239 still fails. A full first quarantine held healthy arms in 1cf4112 |
 | P8 | `copy_ends_before_restart_600010053` | Two running copies of the owner get the same requests, and each fails two batches. It happens on 2 of seeds 1-30, before and after the change of timing that made it happen on the file's own seed | None tried: neither copy knows of the other |
 | P8 | 900002703, 900003967 | Several workers run inputs of one robot at once | None tried |
-| P4 | `loss_after_boot_on_long_route_500006952`, 2938 | A boot, a probe and a chunk take a long round trip each | Measuring the round trip during the boot fixed the scenario, but [made chunks late at a power-on](../bugs/0.4.0/bug_slow_recovery_on_long_routes.md#measurements) |
 | P4 | 50844 at 5606b75f | Brains' messages that queue during 1.8 s at 20 kbit/s keep that transmission time after the fault. The emulated WAN then drops every datagram for 7 s more, while all home brains drain | It passes at 100 kbit/s. The emulator should rescale its backlog |
 | P4 | 900000658 | The robot serves a quarantine while the checker expects its return | None tried |
 

@@ -49,8 +49,35 @@ Whether the earlier move causes that was not found. `edge_cloud` itself, cut to 
 - **A timer can declare the failure.** It fires in every outage, and the standby's first reply then moves the arm. The failure is declared at a probe's reply, unless that ends a silence of both brains.
 - **Any 250 ms without an arrival blame the owner.** Short roaming gaps then moved arms: 0.11 owner changes for each arm of `lossy_link`, against 0.005, and 0.2 in `contended_interference`, against 0.04.
 - **One unanswered request after a probe's reply suffices.** On a route of 300 ms it is still in flight: `long_wan_crash` had 0.7-1.0 changes, against 0.3. The wait is at least two turnarounds.
+- **A wait that times out is a fault of the path.** A stalled policy then gave the advice to check the MTU, and could evacuate a zone. Only confirmed losses name the path.
+- **The oldest request that has not arrived always starts the wait.** A chunk that was resent after a gap moved the start back to before the gap.
 - **A transfer in progress excuses the owner.** A path with a small MTU passes each request's last fragment, so the brain keeps asking for the rest. It excuses only an owner whose probes wait too.
 - **The longest pacing costs nothing.** Kept until the fallback ended, it added 250 ms to each request, and one schedule went from 2 to 8 violations in 16.
+
+## A late chunk in fallback
+
+`noisy_link` had 31 and 48 ppm on seed 501, at two commits. Most of it followed scene changes whose first chunk was 1-3 ms late. The request in flight continued that chunk, so its chunk was dropped too.
+With spare airtime, a late chunk now causes a request at once. 200 arms with 10 ms of jitter and a scene change every 2 s, seeds 1-3: 146, 154 and 132 ppm, against 156, 350 and 274.
+That was measured with the condition of no queue, in place of spare airtime.
+
+## Contended cells
+
+A full cell stalls for about 250 ms now and then, and each change of timing picks other seeds. Two intermediate versions failed a seed of CI that way.
+
+| Scenario | Before | After |
+|---|---|---|
+| `contended_two_streams`, seeds 1-32, violations of P5 | 1 (seed 26) | 1 (seed 2). It passes with [the margin for a forming queue](video_cell.md) |
+| `contended_cameras` | Not measured | 1 of the seeds 6-25 misses a limit at 5606b75f. Seed 1 then missed two, until the wait no longer reached back across a gap |
+
+In the first, the robots stood at 20-50 ms of queue for 2 s, at levels at which nothing falls. A proportional term that skips those levels did not help:
+9.14 Hz against 9.38 on seeds 1-12, and also one violation.
+
+`camera_300` misses its bystander ratio of 1.2 by up to 0.035. During the outage, the other access point's arms take over the tasks and send 40% more requests, and they still do in the 2 s after it.
+
+## One path that recovers
+
+If all of an arm's paths have failed, it tries one brain after another, 2 s apart. No backoff meets 2 s for any number of brains. That needs probes of a request's size to all of them,
+and a way to ask the ledger for one brain. Neither was built.
 
 ## Cold start and failover of `busy_fleet`
 
