@@ -201,6 +201,8 @@ void Leader::check_own_delay(BrainTime now) {
   if (successor_id && now >= next_automatic_transfer_time_ &&
       transfer_leadership(now, successor_id)) {
     state_.delay_meter.record_handover(now);
+    state_.slow_leader_transfer = {*successor_id, state_.delay_meter.get_typical_delay(now),
+                                   max_delay};
   }
 }
 

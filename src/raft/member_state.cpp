@@ -144,6 +144,7 @@ void MemberState::drain_output(BrainTime now, Output& output) {
   output.messages.swap(messages_);
   output.committed_entries = log.take_committed_entries();
   output.snapshot_source = std::exchange(snapshot_source, std::nullopt);
+  output.slow_leader_transfer = std::exchange(slow_leader_transfer, std::nullopt);
   output.outlasted_generation = outlasted_generation;
 }
 

@@ -85,6 +85,7 @@ class MemberState {
   BrainTime quorum_start_time;  // Valid with quorum_start_time_s.
   BrainTime input_time;         // Of the current input.
   std::optional<MemberId> snapshot_source;
+  std::optional<SlowLeaderTransfer> slow_leader_transfer;
   std::optional<RivalHistory> rival;       // Set only during a recovery.
   std::uint32_t outlasted_generation = 0;  // See Output.
 

@@ -289,6 +289,7 @@ void Node::Implementation::drain_output(BrainTime now, Output& output) {
   output.committed_entries.clear();
   output.read_results.clear();
   output.snapshot_source.reset();
+  output.slow_leader_transfer.reset();
   if (const std::optional<ReadResult> failed = reads.take_failed_reads()) {
     output.read_results.push_back(*failed);
   }

@@ -152,6 +152,13 @@ struct ReadResult {
   bool is_confirmed = false;
 };
 
+// A transfer of the leadership that a leader has started because of its own syncs and stalls.
+struct SlowLeaderTransfer {
+  MemberId successor_id;
+  Duration own_delay{};
+  Duration successor_delay{};
+};
+
 struct Output {
   // Send at once, before or while `write` is synced. Loss, duplication and reordering are safe.
   std::vector<Message> messages;
@@ -167,6 +174,7 @@ struct Output {
   std::optional<MemberId> snapshot_source;
   // The newest generation that another history has started beside this member's quorum, or 0.
   std::uint32_t outlasted_generation = 0;
+  std::optional<SlowLeaderTransfer> slow_leader_transfer;  // For the log.
 };
 
 enum class Role { kRecovering, kFollower, kPreCandidate, kCandidate, kLeader };

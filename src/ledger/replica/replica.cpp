@@ -227,6 +227,14 @@ void Replica::process_output(BrainTime now) {
     }
   }
   start_sync(now);
+  if (const auto& transfer = output_.slow_leader_transfer) {
+    context_.environment.log_event(
+        LedgerEnvironment::Severity::kWarning, site_id_,
+        fmt::format(
+            "syncs and stalls take {} ms here and {} ms on brain {}, which is asked to lead",
+            transfer->own_delay / 1ms, transfer->successor_delay / 1ms,
+            transfer->successor_id.value));
+  }
   if (output_.snapshot_source) {
     snapshot_receiver_.start_transfer(now, *output_.snapshot_source);
   }

@@ -85,7 +85,9 @@ void PeerSender::close_stale_connection(Peer& peer) {
       (brain == nullptr ||
        (brain->peer_endpoint != peer.connection->endpoint &&
         std::ranges::count(brain->peer_candidates, peer.connection->endpoint) == 0))) {
-    fail_connection(peer, peer.connection, "peer_address has changed");
+    fail_connection(peer, peer.connection,
+                    brain == nullptr ? "it is neither listed nor has it sent anything lately"
+                                     : "peer_address has changed");
   }
 }
 
@@ -274,7 +276,10 @@ void PeerSender::fail_connection(Peer& peer, const ConnectionPointer& connection
   peer.queued_bytes = 0;
   asio::post(loop_, [this, peer_id = peer.id] { handle_disconnect_(peer_id); });
   if (!std::exchange(peer.is_unreachable, true)) {
-    log_event(is_listed ? LogLevel::kWarning : LogLevel::kInfo, "peer_disconnected",
+    // A joined brain that has only offered itself expires in the normal course.
+    const LogLevel joined_level =
+        directory_.is_joined(peer.id) ? LogLevel::kInfo : LogLevel::kDebug;
+    log_event(is_listed ? LogLevel::kWarning : joined_level, "peer_disconnected",
               {{"peer_id", peer.id.value}, {"error", reason}});
   }
 }
