@@ -43,6 +43,17 @@ TEST_F(TraceCheckTest, FindsEachWrongField) {
   expect_defect(&TraceReadEvent::brains, std::vector{1U, 2U, 3U}, "the owners");
 }
 
+TEST_F(TraceCheckTest, TakeoverExcusesOnlyTheChunks) {
+  add_event(TakeoverEvent{3s, 0, TakeoverStep::kObservation, 5, 1000});
+  TraceReadEvent wrong_trace = trace;
+  wrong_trace.chunk_count = 20;
+  EXPECT_EQ(find_defect(wrong_trace), "");
+  wrong_trace.fallback = 480ms;
+  EXPECT_THAT(find_defect(wrong_trace), testing::HasSubstr("480 ms of fallback"));
+  wrong_trace.duration = 2900ms;
+  EXPECT_THAT(find_defect(wrong_trace), testing::HasSubstr("a duration of 2900 ms"));
+}
+
 TEST_F(TraceCheckTest, PartsMustAddUpToTheLatency) {
   const ReplyEvent reply = std::get<ReplyEvent>(*std::ranges::find_if(
       events, [](const Event& event) { return std::holds_alternative<ReplyEvent>(event); }));
