@@ -95,3 +95,58 @@ The first miss was a fault of the simulator's relay, and the second led to a fas
 And how does `edge_cloud_10x` run with real processes: what CPU time and memory do 40,000 arms and 590 brains take, and what limits them first? Virtual time
 has no sockets, threads or disks, and the fleet's 23 Gbit/s exceed any one host. Above 256 machines the tunnel delays packets to peers that have been silent, so the cluster has 251:
 100 for the edge brains and 45 for the cloud's, of 5 cores; 105 of 6 cores for the arms; and one for the check. Each then carries at most about 220 Mbit/s, as in `busy_fleet`.
+
+## Commit 5606b75f: 4,000 and 40,000 arms
+
+Seed 11, once each. **No promise was violated in either, and all 90,202 and 899,645 picks were saved once. Each missed four of eight limits.** The machines differed between the runs, and
+those of the smaller one were the noisiest so far. The rate is now met, which confirms the relay as its cause.
+
+| | Limit | `edge_cloud`, 90 machines | `edge_cloud_10x`, 250 machines |
+|---|---|---|---|
+| Working arms, ppm | 25 | **259** | **175** |
+| At the worst site | 100 | **646** | **1,940** |
+| Their rate, Hz | 8.8 | 8.85 | 9.14 |
+| Worst site's picks in 10 s | 80% | 91% | 81% |
+| Failover p99, ms | 650 | **758** | **717** |
+| Workers | 450; 4,500 | **467** | **4,581** |
+| Chunks from home | 50% | 62% | 61% |
+| Late or skipped ticks | | 5.0% | 1.0% |
+
+The tenfold fleet's brains took 329 us of CPU time for a chunk, or about 105 cores in all, and the largest process 80 MiB. Those of `edge_cloud` at b8ca1118 took 395 us and 76 MiB.
+So neither grows with the fleet. A pick was saved within 188 ms at p99, against 177.
+
+| 40,000 arms, ms | p50 | p90 | p99 | Last | Limit, p50 |
+|---|---|---|---|---|---|
+| Working arms: uplink | 11 | 37 | 48 | 537 | 6 |
+| Decoding stage | 1.4 | 2.6 | 11 | 351 | 0 |
+| Queue | 8.0 | 26 | 50 | 232 | 0 |
+| Model | 76 | 101 | 115 | 288 | 76 |
+| Downlink | 9.0 | 35 | 44 | 636 | 6 |
+| Observation to arrival | 118 | 170 | 213 | 698 | 88 |
+| Arrival to start | 30 | 69 | 115 | 691 | 3 |
+| Power-on to the first chunk | 602 | 933 | 1,160 | 1,803 | |
+| WAN lost to the next owner's first chunk, 12,993 arms | 360 | 523 | 724 | 1,605 | |
+| Owner preempted to the same, 1,138 arms | 350 | 512 | 680 | 732 | |
+| End of a further brain's warm-up to its first chunk | 2,011 | 5,538 | 8,798 | 8,844 | |
+
+The limit is counted as in the first run. The last row includes brains that no site needed yet.
+
+| Cores, median and maximum | Steal | Idle | `fleetbrain` | `fleetsim` | Tunnel and kernel | Mbit/s | Longest stall, ms |
+|---|---|---|---|---|---|---|---|
+| 145 brain machines of 5 | 0.39, 2.8 | 2.6, 4.0 | 0.71, 1.6 | 0.05, 0.14 | 1.1, 1.9 | 275, 422 | 13, 171 |
+| 105 arm machines of 6 | 0.53, 2.6 | 2.5, 4.2 | | 1.3, 1.8 | 1.0, 2.0 | 224, 240 | 11, 112 |
+
+The machines mostly wait, and the tunnel takes more than the product. Nothing in the product was near a limit.
+
+**What stands in the way is mostly the arms' own machines.** This is the fallback of working arms outside 0.5 s from a scene change or roaming gap, by the quarter of the arms' late ticks:
+
+| Quarter | 4,000 arms: ticks skipped | Fallback, ppm | 40,000 arms: ticks skipped | Fallback, ppm |
+|---|---|---|---|---|
+| Least late | 0.05% | 32 | 0.02% | 33 |
+| Second | 0.8% | 21 | 0.04% | 30 |
+| Third | 3.6% | 230 | 0.2% | 39 |
+| Most late | 16% | 484 | 3.6% | 336 |
+
+In the last row, 49% and 57% of it begins within a second of a stall of 50 ms or more in that arm's own loop. A loop that stalls for 100 ms voids its chunks by design.
+**The quiet arms' 21-39 ppm is still at or above the limit,** so the stalls are not the only obstacle. The largest single second is that of the limit on packet size, with a fifth of the larger fleet's fallback.
+The extra workers probably come from the new rule that a brain on a stalling machine counts for less; that was not traced.
