@@ -351,6 +351,11 @@ class Simulation {
     active_faults_.erase(fault_index);
     pool_.end_fault(scenario_.faults[fault_index]);
     fleet_.end_fault(get_time(), fault_index);
+    // A robot that returns reports its erased picks only after its first chunk and sync.
+    if (const Fault& fault = scenario_.faults[fault_index];
+        fault.kind == FaultKind::kRobotRestart && fleet_.has_had_ledger_reset(fault.site)) {
+      min_drain_end_time_ = get_time() + kHttpTimeout;
+    }
   }
 
   VirtualContext& context_;
