@@ -73,3 +73,14 @@ seeds with 0.2 Mbit/s had failed: there the probes of a few arms fill the link. 
   within 4 s of a boot. In one, both arms of a site gave back bad tasks at intervals of 300 s, and 11 tasks stayed queued.
 - With `[cellular]` in every seed that can have it, 3 of 1,500 new fuzzer seeds violate P4; earlier versions had 19, 6 and 10 failures in 2,000. The last causes were timeouts that a pause of
   the owner had inflated, and probes that went only to a dead owner. Most of the others had a modem with 0.2 Mbit/s or 50% loss.
+
+## After the review
+
+| Finding | Change |
+|---|---|
+| With all brains stopped, an arm moved to the modem and spent 227 MB a day there | After 10 s of silence it waits on the first interface. After 30 s more, the modem gets two probes every 750 ms |
+| Below half of its budget a backup got no probe, so a dead one stayed *ready* | It gets one for each 1,000 bytes of refill |
+| Any `cellular_outage` restarted P4's clock | Only for an arm whose traffic took that path |
+| A metered first interface, such as a hotspot, lost the rules against a collapse | Only a metered backup counts as cellular |
+
+Afterwards none of 1,500 further seeds with `[cellular]` failed. On seed 41, Small gave 4 ppm with video, 30 at a horizon of 2,000 ms (not traced), and 593 at 500 ms.

@@ -14,16 +14,23 @@ constexpr Duration kMinDiagnosticInterval = 25ms;
 constexpr Duration kMaxDiagnosticInterval = 3 * kMaxRecoveryStep / 2;
 // In a round that is at least a quarter of the longest interval after its predecessor.
 constexpr std::size_t kMaxSeedProbeCount = 4;
+constexpr std::size_t kSeedIndexRange = 1024;  // Far above the number of seeds.
 // The mean intervals between the probes of an interface that is less preferred than the active one,
 // of a preferred one, and of a preferred one in fallback, or that answers near the end of its
 // hold-down.
 constexpr Duration kBackupProbeInterval = 5s;
 constexpr Duration kPreferredProbeInterval = 400ms;
 constexpr Duration kReturnProbeInterval = 100ms;
+// While a budget runs low, probes take a fifth of its refill at most.
+constexpr double kRefillBytesPerProbe = 1000;
+// A suspicion of this age is probably an outage of the site, which can last for days. A metered
+// interface then gets two probes within each kMaxFailoverTime.
+constexpr Duration kSiteOutageTime = 30s;
 // An interface that fails within kProbationTime of its selection is held down twice as long.
 constexpr Duration kMinHoldDownTime = 1s;
 constexpr int kMaxHoldDownDoublingCount = 6;
 constexpr Duration kProbationTime = 10s;
+constexpr Duration kMaxBackupSilence = 10s;
 
 }  // namespace
 
@@ -39,7 +46,7 @@ InterfaceSelector::InterfaceSelector(const SessionContext& context, const ChunkS
     return;
   }
   random_ = Random(secure_random.draw_integer());
-  seed_index_ = random_.draw_index(1024);
+  seed_index_ = random_.draw_index(kSeedIndexRange);
   while (interfaces_.size() < options_.interfaces.size()) {
     interfaces_.push_back(
         {InterfaceProber(kInterfaceProbeBit | secure_random.draw_integer() >> 2)});
@@ -86,9 +93,7 @@ InterfaceSelector::Change InterfaceSelector::update_selection(RobotTime now) {
   }
   deadline_ = confirmation_deadline_;
   for (std::size_t index = 0; index < interfaces_.size(); ++index) {
-    // The probes of an interface whose budget runs low would consume its refill.
-    if (is_candidate(index) && sender_.get_meter(index).get_pressure() <= 0 &&
-        sender_.get_reply_source()) {
+    if (is_candidate(index) && sender_.get_reply_source()) {
       send_periodic_probe(now, index);
       deadline_ = std::min(deadline_, interfaces_[index].next_probe_time);
     }
@@ -198,6 +203,11 @@ bool InterfaceSelector::should_fail_over(RobotTime now, std::size_t index) const
   const InterfaceProber& prober = interface.prober;
   const bool is_urgent = now >= get_failover_deadline(index);
   const RoundTripWindow& round_trips = get_path().get_round_trips();
+  // Nothing answers anywhere, so the robot waits on the interface that costs least.
+  if (index < get_active_index() && !options_.interfaces[index].is_metered && silence_time_ &&
+      now >= std::max(*silence_time_, sender_.get_reply_time()) + kMaxBackupSilence) {
+    return true;
+  }
   if (silence_time_) {
     const RobotTime start_time = std::max(*silence_time_, now - kMaxFailoverTime);
     // The second probe covers the loss of the first one.
@@ -327,6 +337,14 @@ void InterfaceSelector::send_diagnostic_probes(RobotTime now) {
         std::max(silence_time_.value_or(*suspicion_time_), now - kMaxFailoverTime / 2)) {
       continue;
     }
+    if (options_.interfaces[index].is_metered && now >= *suspicion_time_ + kSiteOutageTime) {
+      if (now >= interfaces_[index].prober.get_probe_time() + kMaxFailoverTime - interval) {
+        send_probe(now, index, router_.get_seed(random_.draw_index(kSeedIndexRange)));
+        send_probe(now, index,
+                   owner ? owner->endpoint : router_.get_seed(random_.draw_index(kSeedIndexRange)));
+      }
+      continue;
+    }
     // Other brains matter if the active interface is silent, and where a dead owner would hide the
     // recovery of a preferred one.
     if (is_link_silent || index < get_active_index()) {
@@ -357,6 +375,10 @@ void InterfaceSelector::send_periodic_probe(RobotTime now, std::size_t index) {
                 (prober.is_answering() && now + kMinHoldDownTime >= interface.hold_down_end_time)
             ? kReturnProbeInterval
             : kPreferredProbeInterval;
+  }
+  if (sender_.get_meter(index).get_pressure() > 0) {
+    const auto budget_bytes = static_cast<double>(*options_.interfaces[index].budget_bytes_per_day);
+    interval = std::max(interval, scale_duration(24h, kRefillBytesPerProbe / budget_bytes));
   }
   interface.next_probe_time = now + scale_duration(interval, random_.draw_uniform(0.5, 1.5));
   const std::optional<HeldGrant>& owner = leases_.get_active_grant();

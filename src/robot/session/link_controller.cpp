@@ -343,8 +343,8 @@ bool LinkController::has_delay_peaks() const {
 // Noise alone stops the slow start of some robots on a link without any queue. The absence of a
 // queue means that only once the other robots can have completed theirs.
 bool LinkController::may_collapse() const {
-  // A metered link has a scheduler in place of contention, so a queue precedes its collapse.
-  if (budget_pressure_) {
+  // A cellular link has a scheduler in place of contention, so a queue precedes its collapse.
+  if (is_cellular_) {
     return has_collapsed_ || delays_.get_standing() > kResumeDelay / 2;
   }
   return is_busy() && (slow_start_time_ > 0ns || has_collapsed_ || has_confirmed_queue_ ||

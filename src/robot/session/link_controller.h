@@ -167,6 +167,8 @@ class LinkController {
   double period_factor_ = 1;      // Drawn for each request.
   Duration slow_start_time_;      // What remains of a slow start that meets no queue.
   std::optional<double> budget_pressure_;
+  // It is a metered backup, and so presumably a cellular link. A first interface can be a hotspot.
+  bool is_cellular_ = false;
   DelayHistory delays_;
   HostStall host_stall_;
   Duration surge_delay_{};                // What remains of predict_surge_delay().

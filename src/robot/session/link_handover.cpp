@@ -7,6 +7,7 @@ namespace fleetbrain {
 
 void LinkController::resume_from(const LinkController& previous, const Endpoint& brain,
                                  const RoundTripWindow& round_trips, bool is_backup) {
+  is_cellular_ = is_backup && budget_pressure_;
   // These describe the robot and its owner, and not the link.
   demand_ = previous.demand_;
   video_ = previous.video_;

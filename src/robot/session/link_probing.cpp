@@ -69,7 +69,7 @@ Duration LinkController::get_min_round_interval() const {
   // every brain's reply would be overdue. Any reply restores the fast rounds.
   const Duration wait_time = silent_time_ + get_base_delay();
   const Duration round_trip = get_path().get_round_trips().get_likely_round_trip();
-  if (!video_.is_active() || !probe_time_ || budget_pressure_ ||
+  if (!video_.is_active() || !probe_time_ || is_cellular_ ||
       wait_time + FailoverDetector::kMaxInitialRoundInterval <= round_trip) {
     return get_min_probe_interval();
   }

@@ -45,6 +45,15 @@ struct LimitCheck {
   Duration breached_limit{};
 };
 
+// The path has carried more than probes in the seconds around `time`.
+bool uses_cellular_path(const RobotHistory& robot, Duration time) {
+  constexpr std::uint64_t kMaxProbeBytes = 1000;
+  return std::ranges::any_of(robot.events.cellular_traffic, [&](const CellularTrafficEvent& event) {
+    return event.bytes > kMaxProbeBytes && event.time - event.duration <= time &&
+           time < event.time + 2 * event.duration;
+  });
+}
+
 class RecoveryCheck {
  public:
   RecoveryCheck(const RobotHistory& robot, const Availability& availability, Totals& totals)
@@ -59,7 +68,9 @@ class RecoveryCheck {
       link_faults_.add_interval({gap.start, has_other_path ? gap.start + 1ns : gap.end});
     }
     for (const Interval& outage : list_cellular_outages(robot.context, robot.identity.site)) {
-      link_faults_.add_interval({outage.start, outage.start + 1ns});
+      if (uses_cellular_path(robot, outage.start)) {
+        link_faults_.add_interval({outage.start, outage.start + 1ns});
+      }
     }
     for (const Interval& interval : robot.bad_input_times) {
       link_faults_.add_interval(interval);

@@ -154,6 +154,24 @@ TEST_F(InterfaceTest, ReturnsWhileItHasNoLiveOwner) {
   EXPECT_TRUE(run_until_active(kWifi, 2s));
 }
 
+TEST_F(InterfaceTest, OutageOfAllBrainsCostsFewMeteredBytes) {
+  const auto set_silent = [&](bool is_silent) {
+    for (ScriptedBrain& brain : cluster.brains) {
+      brain.is_silent = is_silent;
+    }
+  };
+  set_silent(true);
+  cluster.run_for(60s);
+  EXPECT_EQ(get_interface(kWifi).state, InterfaceState::kActive);
+  const std::uint64_t byte_count = get_interface(kCellular).byte_count;
+  cluster.run_for(100s);
+  EXPECT_LT(get_interface(kCellular).byte_count - byte_count, 30'000);
+  wifi.is_up = false;
+  set_silent(false);
+  EXPECT_TRUE(
+      cluster.run_until([&] { return cluster.ticks.back().source == CommandSource::kChunk; }, 2s));
+}
+
 TEST_F(InterfaceTest, FaultBeyondBothRadiosChangesTheOwner) {
   cluster.brains[0].loses_request = [](const proto::ChunkRequest& /*request*/) { return true; };
   cluster.run_for(5s);
@@ -211,6 +229,18 @@ class BudgetTest : public InterfaceTest {
   static constexpr std::uint64_t kBudgetBytes = 1'000'000;
   BudgetTest() : InterfaceTest(make_two_radio_options(kBudgetBytes)) {}
 };
+
+TEST_F(BudgetTest, DeadBackupShowsWhileItsBudgetIsLow) {
+  cluster.observation_bytes = 5000;
+  wifi.is_up = false;
+  ASSERT_TRUE(cluster.run_until(
+      [&] { return get_interface(kCellular).remaining_budget_bytes < kBudgetBytes / 3; }, 30s));
+  wifi.is_up = true;
+  ASSERT_TRUE(run_until_active(kWifi));
+  cellular.is_up = false;
+  cluster.run_for(10min);
+  EXPECT_EQ(get_interface(kCellular).state, InterfaceState::kSilent);
+}
 
 TEST_F(BudgetTest, SpentBudgetStopsTheInterfaceUntilItRefills) {
   cluster.observation_bytes = 5000;

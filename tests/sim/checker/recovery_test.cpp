@@ -32,6 +32,16 @@ TEST_F(RecoveryTest, AppliesInAWifiOutageIfTheCellularPathCanCarryTheSite) {
   expect_violation("P4: still in fallback");
 }
 
+TEST_F(RecoveryTest, CellularOutageRestartsItOnlyForARobotOnThatPath) {
+  scenario.cellular.emplace();
+  add_fault({.kind = kBrainPause}, 1s, 2s, {1});
+  add_fault({.kind = kCellularOutage}, 3500ms, 4s);
+  add_run_with_fallback(1100ms, 5s);
+  expect_violation("P4: still in fallback 3000 ms");
+  add_event(CellularTrafficEvent{3s, 0, 1s, 5000});
+  expect_no_violation();
+}
+
 TEST_F(RecoveryTest, DetectsRobotThatNeverRecovers) {
   add_fault({.kind = kBrainPause}, 1s, 3s, {1});
   add_boot_until(1s);
