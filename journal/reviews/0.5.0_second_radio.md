@@ -14,6 +14,8 @@ One run of each step, on a busy host.
 
 ## Finds
 
+The author has [fixed all four](../decisions/link/second_radio.md#after-the-review). The reviewer did not run the fixes.
+
 | Find | Evidence |
 |---|---|
 | With all brains stopped, the arm moves to the metered device after 0.8 s and stays there | 2.6 kB/s, or 227 MB a day |

@@ -88,6 +88,22 @@ Both limits apply to the last of many arms, and a roaming gap decides them. Its 
   Boots without any spread would pass about nine seeds in ten, by calculation, but 300 arms need that time on one contended cell. A first request without an observation would skip the policy's check of the input.
 - **Failover, seed 301: 546 ms.** No brain answered the arm for 330 ms after its owner had paused. It moved 65 ms after the first reply, and the chunk started 123 ms later.
 
+## Results
+
+No experiment had used these seeds. 501-503 preceded the last three fixes. A miss is bold.
+
+| Scenario | Seeds 501-503 | 601-603 | Limit |
+|---|---|---|---|
+| `busy_fleet`: working arms' ppm | **11.2**; 7.3; 2.1 | **13.2**; 4.2; 1.0 | 10 |
+| Failover p99, ms | 346; 366; 366 | 325; 379; 330 | 400 |
+| Cold start, ms | **1,038**; 624; **817** | 621; 705; 756 | 800 |
+| Longest recovery, ms | 481; 369; **513** | **519**; 334; 326 | 500 |
+| `noisy_link`: working arms' ppm | **31**; 0; 4.8 | 1.8; 2.9; 18.5 | 25 |
+| `two_racks`: working arms' ppm | 0; 9.2; 11.2 | 6.4; 3.8; 0 | 25 |
+| Failover p99, ms | 518; 538; 542 | 526; 497; 549 | 650 |
+
+The last arm of seed 501 had no link until 896 ms. The other misses of `busy_fleet` were not traced.
+
 ## On machines
 
 | Finding at b8ca1118 | Cause |
