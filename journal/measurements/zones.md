@@ -8,12 +8,42 @@ The rules were tuned on seeds 1 and 2.
 | Commit 0bd8d777 | 21 | 19.2 | 32.8 | 8.96 | 430 | 533 | 86% |
 | | 22 | 16.5 | 29.0 | 9.01 | 426 | 524 | 95% |
 | | 23 | 12.8 | 25.6 | 9.01 | 429 | 526 | 85% |
+| 7aa37e9a | 41 | **28.1** | 35.9 | 9.10 | 435 | 525 | 87% |
+| 5606b75f, and a quick trend without noise | 51 | **25.2** | 46.2 | 9.10 | 430 | 482 | 89% |
+| | 52 | **29.2** | 53.8 | 9.06 | 430 | 515 | 83% |
+| 2d3b8cd6 | 61 | 23.9 | 40.1 | 9.10 | 434 | 503 | 87% |
+| | 62 | 19.1 | 42.3 | 9.06 | 422 | 508 | 90% |
+| | 63 | **26.5** | 33.3 | 9.07 | 428 | 505 | 85% |
 
 | `daily_ramp` | Seed | Working arms, ppm (25) | Hz (8.7) | Workers (56) |
 |---|---|---|---|---|
 | Commit 8105f5bb | 11 | 2.1 | 9.65 | 52.1 |
 | | 12 | 0.9 | 9.70 | 54.7 |
 | | 13 | 5.0 | 9.68 | 51.6 |
+| 201a7906 | 41 | 5.9 | 9.73 | 52.8 |
+| | 42 | 2.7 | 9.65 | 52.0 |
+| | 43 | 4.1 | 9.64 | **56.6** |
+| 5606b75f, and a [quick trend without noise](../decisions/placement/autoscaling.md#the-quick-trend) | 43 | 10.9 | 9.65 | 52.1 |
+| | 51 | 11.9 | 9.75 | 53.2 |
+| | 52 | 21.5 | 9.57 | 52.5 |
+| | 53 | 5.7 | 9.60 | 52.8 |
+
+Its fallback is higher in the last four runs. They include a bug that paced a robot's first request after a roaming gap, which is fixed since. Whether that is the cause was not checked.
+
+## What remains
+
+In ppm of all arms, of which about 18.5 meet the limit for working arms.
+
+| Run | Total | The first 2 s of the two `wan_degrade` faults | Trial moves into the faulty zone | The rest |
+|---|---|---|---|---|
+| `edge_cloud_10x`, seed 31 | 25.2 | 13.1 | 1.1 | 11.0 |
+| `edge_cloud`, seeds 61-63 | 14.5-20.2 | 3.9-7.4 | 0.5-1.1 | 10.1-12.3 |
+
+On seed 63, 98% of the fallback before those faults followed a roaming gap: the next chunk starts 300-450 ms after the gap, and 250 ms are excused. A robot with video probes a silent link
+only every 50-150 ms. Placement has no part in that. Why the rest is higher than at commit 0bd8d777 was not traced.
+
+The faults cost what robots lose before they leave by themselves. The leader learns of dropped large packets only from those failovers. A robot's bound on its wait for a chunk cut a 12 s excerpt with both faults
+from 150-181 ppm to 37-49, on three seeds. Not built: a brain that sees most of its requests fail at once could say so in its replies to probes.
 
 ## Steps on `edge_cloud`
 
@@ -71,7 +101,9 @@ The last two rows are from `--trace` and `benchmarks/peer_traffic.py`. The direc
 | 105 | 103 | 202 | The other drops large packets from 98 to 108 s |
 | 125 | 143 | 238 | No fault |
 
-[The open entry](../open/limit_directory_after_evacuation.md) has the probable cause.
+[That is fixed](../decisions/placement/zones.md#joining). Seed 31 at the first version of that fix, before the robots' bound on their wait for a chunk, took 6,789 s of CPU time and 8.6 GB.
+It had no violation, and met all limits but one: **33.2 ppm** (25), 71.5 at the worst site, 9.25 Hz, 4,203 workers, 498 ms and 84%. The mean directory was 30 over the run, and 36 in its worst 10 s;
+the largest was 80. A brain sent 226 messages a second. `edge_cloud` has 30, 37 and 215-219. The run was not repeated on later commits.
 
 | Working arms, ms | p50 | p90 | p99 | Last |
 |---|---|---|---|---|
