@@ -116,7 +116,9 @@ Result<> OperatorSession::capture_tensors(RobotTime now, ChunkHeader& header,
   const Duration horizon = context_.options.horizon;
   const SensorFrame frame = environment.get_oldest_frame();
   RETURN_IF_ERROR(check_frame_age(frame, now, horizon / 2, horizon));
-  header.expiry_time = std::min(frame.capture_time, now) + horizon;
+  if (frame.capture_time < now) {
+    header.expiry_time = frame.capture_time + horizon;
+  }
   return {};
 }
 
