@@ -52,7 +52,7 @@ fallback, and A and B none. The brain's resident memory there rose from 420-460 
 **openpi,** with three 640 x 480 frames and the Python stand-in, on a saturated host, in three alternating runs: the worker's thread, which is in series with the
 server, took 2.4-3.0 ms of CPU a request, and 6.2-6.8 in 0.4.0. The slow stand-in limits the rate: 44-51 a second against 39-42, and 39-44 against 37-43 in three earlier pairs.
 
-**No GPU was measured.** Each of six requests for a machine, on two occasions, found none.
+**No GPU was measured.** Each of ten requests for a machine, on three occasions, found none.
 
 ## What each change gained
 
