@@ -51,6 +51,8 @@ Whether the earlier move causes that was not found. `edge_cloud` itself, cut to 
 - **One unanswered request after a probe's reply suffices.** On a route of 300 ms it is still in flight: `long_wan_crash` had 0.7-1.0 changes, against 0.3. The wait is at least two turnarounds.
 - **A wait that times out is a fault of the path.** A stalled policy then gave the advice to check the MTU, and could evacuate a zone. Only confirmed losses name the path.
 - **The oldest request that has not arrived always starts the wait.** A chunk that was resent after a gap moved the start back to before the gap.
+- **500 ms without a reply are unusual.** At 2-5 Hz, one lost request and the next one's turnaround take that long. Five seeds of the workload sweep exceeded their owner changes; seed 36 had 0.56, and now has 0.
+  A second request now gets its own time. This came after every figure in this file.
 - **A transfer in progress excuses the owner.** A path with a small MTU passes each request's last fragment, so the brain keeps asking for the rest. It excuses only an owner whose probes wait too.
 - **The longest pacing costs nothing.** Kept until the fallback ended, it added 250 ms to each request, and one schedule went from 2 to 8 violations in 16.
 

@@ -29,6 +29,9 @@ std::string_view describe_path_fault(proto::PathFault fault) {
 }  // namespace
 
 void DeliveryMonitor::record_request(RobotTime now) {
+  if (wait_start_time_ != RobotTime::max() && !second_request_time_) {
+    second_request_time_ = now;
+  }
   wait_start_time_ = std::min(wait_start_time_, now);
   if (probe_reply_time_ > get_path_loss_time() && retry_time_ <= get_path_loss_time()) {
     retry_time_ = now;
@@ -39,6 +42,7 @@ void DeliveryMonitor::record_request(RobotTime now) {
 void DeliveryMonitor::restart_wait() {
   wait_start_time_ = RobotTime::max();
   overdue_time_.reset();
+  second_request_time_.reset();
   has_wait_timed_out_ = false;
 }
 
@@ -58,7 +62,14 @@ RobotTime DeliveryMonitor::get_move_deadline() const {
       (detector.get_hold_time() == 0ns && !timing_.has_hold_time())) {
     return wait_start_time_ + context_.options.horizon + kMaxFailoverTime;
   }
-  const RobotTime deadline = wait_start_time_ + timing_.get_wait_timeout(detector.get_hold_time());
+  // At a low rate one lost or replaced request fills the timeout, so the next one gets its time
+  // too.
+  const Duration timeout = timing_.get_wait_timeout(detector.get_hold_time());
+  const RobotTime deadline =
+      std::clamp(second_request_time_
+                     ? *second_request_time_ + timing_.get_max_reply_time(detector.get_hold_time())
+                     : RobotTime::max(),
+                 wait_start_time_ + timeout, wait_start_time_ + 2 * timeout);
   // A short roaming gap explains the losses before a probe's reply.
   return retry_time_ <= get_path_loss_time()
              ? deadline

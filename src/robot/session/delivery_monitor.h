@@ -70,6 +70,7 @@ class DeliveryMonitor {
   // When a request became overdue. The reply to a later probe shows what happened to it.
   std::optional<RobotTime> overdue_time_;
   RobotTime wait_start_time_ = RobotTime::max();  // Of the first request since the newest reply.
+  std::optional<RobotTime> second_request_time_;  // Of the one after it.
   RobotTime check_time_ = RobotTime::max();  // Of get_move_deadline, while that is in the future.
   bool has_wait_timed_out_ = false;
   // Of the oldest request that no owner is known to have received, since the newest that one has.

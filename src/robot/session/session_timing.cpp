@@ -114,10 +114,12 @@ Duration SessionTiming::choose_reply_timeout(RobotTime now, bool is_fragmented,
   return std::min(timeout + get_margin() - get_round_trip(), hold_time_ + get_max_round_trip());
 }
 
+Duration SessionTiming::get_max_reply_time(Duration hold_time) const {
+  return (std::max(hold_time_, hold_time) + std::min(get_margin(), get_max_round_trip())) * 5 / 4;
+}
+
 Duration SessionTiming::get_wait_timeout(Duration hold_time) const {
-  const Duration turnaround =
-      std::max(hold_time_, hold_time) + std::min(get_margin(), get_max_round_trip());
-  const Duration timeout = std::max(kMaxFailoverTime / 2, turnaround * 5 / 4);
+  const Duration timeout = std::max(kMaxFailoverTime / 2, get_max_reply_time(hold_time));
   return link_.has_queue() ? 2 * timeout : timeout;
 }
 

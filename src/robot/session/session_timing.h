@@ -56,6 +56,8 @@ class SessionTiming {
   // The owner replies without a batch if the request `is_held`.
   [[nodiscard]] Duration choose_reply_timeout(RobotTime now, bool is_fragmented,
                                               bool is_held) const;
+  // For one request to a healthy owner that plans with `hold_time`.
+  [[nodiscard]] Duration get_max_reply_time(Duration hold_time) const;
   // After this wait for a usable reply, P4 leaves no time to collect evidence of the cause. The
   // owner plans with `hold_time`, if it has stated one.
   [[nodiscard]] Duration get_wait_timeout(Duration hold_time = {}) const;

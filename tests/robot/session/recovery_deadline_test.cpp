@@ -59,6 +59,23 @@ TEST(RecoveryDeadlineTest, AStalledOwnerIsNoPathFaultAndIsNotLeftForAStalledStan
   }
 }
 
+TEST(RecoveryDeadlineTest, SingleLossesAtALowRateMoveNoRobot) {
+  RobotOptions options = make_long_horizon_options();
+  options.rate_hz = 2;
+  ScriptedCluster cluster(options);
+  cluster.link_delay = 80ms;
+  cluster.brains[0].hold_time = 250ms;
+  cluster.brains[0].schedule.set_period_ns(Duration{500ms}.count());
+  cluster.brains[0].schedule.set_active_period_ns(Duration{500ms}.count());
+  cluster.brains[0].schedule.set_expected_hold_time_ns(Duration{250ms}.count());
+  cluster.run_for(5s);
+  cluster.brains[0].loses_request = [](const proto::ChunkRequest& request) {
+    return request.sequence() % 5 == 0;
+  };
+  cluster.run_for(20s);
+  EXPECT_EQ(cluster.get_status().counters.owner_change_count, 0);
+}
+
 TEST(RecoveryDeadlineTest, AnOutageOfAnyLengthMovesNoRobot) {
   RobotOptions options = make_test_options();
   for (Duration duration = 50ms; duration < 1500ms; duration += 25ms) {
