@@ -55,7 +55,11 @@ Result<InputFidelity> InputReplayer::rebuild_input(proto::ChunkRequest& request,
   plan_.fill_input(joints_, context,
                    Duration{chunk.has_input_summary() ? summary.delay_ns() : request.delay_ns()},
                    input);
-  const PlanSequence parent_sequence{chunk.sequence() - chunk.parent_gap()};
+  // A chunk that was sent again after its start time names no parent, so the plan's is assumed.
+  const bool has_parent = chunk.parent_gap() != 0;
+  const PlanSequence parent_sequence = has_parent
+                                           ? PlanSequence{chunk.sequence() - chunk.parent_gap()}
+                                           : plan_.get_parent_sequence();
   if (chunk.has_policy_state()) {
     model_version_hash_ = chunk.policy_state().model_version_hash();
   } else if (context.state_source == StateSource::kRequest) {
@@ -63,7 +67,7 @@ Result<InputFidelity> InputReplayer::rebuild_input(proto::ChunkRequest& request,
   }
   const bool has_state =
       attachments_.resolve_state(context, parent_sequence, model_version_hash_, input) &&
-      (!chunk.has_policy_state() || parent_sequence == plan_.get_parent_sequence());
+      (!chunk.has_policy_state() || (has_parent && parent_sequence == plan_.get_parent_sequence()));
   attachments_.record_chunk(context, {{}, {}, chunk.policy_state().data()});
   plan_.stamp_chunk(context.origin_time, joints_, context, trajectory);
   if (!has_plan || !chunk.has_input_summary()) {
