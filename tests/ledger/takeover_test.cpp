@@ -77,6 +77,20 @@ TEST_F(TakeoverTest, AttemptGoesOnAndIsMarked) {
   EXPECT_TRUE(get_task("a").traces(0).was_taken_over());
 }
 
+TEST_F(TakeoverTest, LateCopyOfAnEndedSessionTakesNoRobot) {
+  start_takeover("a");
+  start_takeover("b");
+  EXPECT_EQ(change_takeover(TakeoverRequest::ACTION_REPLACE, "a"), LedgerResponse::STATUS_CONFLICT);
+  ASSERT_EQ(change_takeover(TakeoverRequest::ACTION_END, "b"), LedgerResponse::STATUS_OK);
+  site.crash_leader();
+  for (const char* session : {"a", "b"}) {
+    EXPECT_EQ(change_takeover(TakeoverRequest::ACTION_START, session),
+              LedgerResponse::STATUS_CONFLICT);
+  }
+  EXPECT_FALSE(get_robot(1).has_takeover());
+  EXPECT_EQ(change_takeover(TakeoverRequest::ACTION_START, "c"), LedgerResponse::STATUS_OK);
+}
+
 TEST_F(TakeoverTest, OnlyTheNewestSessionSteers) {
   const std::uint64_t epoch = start_takeover("a");
   EXPECT_EQ(start_takeover("a"), epoch);

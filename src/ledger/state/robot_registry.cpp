@@ -45,6 +45,18 @@ void allocate_epochs(proto::RobotRecord& robot, const proto::LeaseChange& change
   }
 }
 
+// A delayed copy of a session's first request must not take the robot again.
+void record_ended_session(proto::RobotRecord& robot) {
+  constexpr int kMaxEndedSessionCount = 4;
+  if (robot.takeover().session().empty()) {
+    return;
+  }
+  robot.add_ended_takeover_sessions(robot.takeover().session());
+  if (robot.ended_takeover_sessions_size() > kMaxEndedSessionCount) {
+    robot.mutable_ended_takeover_sessions()->DeleteSubrange(0, 1);
+  }
+}
+
 void allocate_takeover_epoch(proto::RobotRecord& robot, std::uint32_t generation) {
   clear_leases(robot);
   robot.set_last_epoch(kEpochSeries.get_next_number(robot.last_epoch(), generation));
@@ -302,6 +314,7 @@ void RobotRegistry::start_takeover(const proto::TakeoverRequest& request, std::u
                                    std::int64_t time_ms) {
   const RobotId robot_id{request.robot_id()};
   proto::RobotRecord& robot = modify_robot(robot_id);
+  record_ended_session(robot);
   allocate_takeover_epoch(robot, generation);
   robot.mutable_takeover()->set_session(request.session());
   robot.mutable_takeover()->set_operator_name(request.operator_name());
@@ -310,7 +323,9 @@ void RobotRegistry::start_takeover(const proto::TakeoverRequest& request, std::u
 }
 
 void RobotRegistry::end_takeover(RobotId robot_id) {
-  modify_robot(robot_id).clear_takeover();
+  proto::RobotRecord& robot = modify_robot(robot_id);
+  record_ended_session(robot);
+  robot.clear_takeover();
   write_robot(robot_id);
 }
 

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "ledger/state/attempt_traces.h"
 #include "ledger/state/responses.h"
 
@@ -40,6 +42,9 @@ proto::LedgerResponse change_takeover(const TaskTransaction& transaction,
   if (request.action() == proto::TakeoverRequest::ACTION_END) {
     robots.end_takeover(robot_id);
     return {};
+  }
+  if (std::ranges::count(robot.ended_takeover_sessions(), request.session()) > 0) {
+    return make_takeover_conflict(robot_id, robot);
   }
   if (!supports_takeover(robot.sdk_version())) {
     return make_error_response(
