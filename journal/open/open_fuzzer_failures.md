@@ -77,13 +77,10 @@ The power-on of workload sweep seed 83 is marginal for P5. The scheduler's misse
 Seeds 7100001-7104000 ran with the retention and takeover stages forced on. None violated P1, P2, P3 or P7. The one finding of P6, seed 7100132, is
 [a takeover that a restore and a failing journal both lost](../decisions/operations/takeover.md). 11 violated P4 and 6 P8. Of those of P4, six were read: one concerns the robot
 that was taken over, 0.1 s before a forced recovery, and none was traced to its cause. Seeds 7101229 and 7103218 have position jumps of 1.07 and 1.17. In each an arm and its clone
-jump by the same amount after a start from one journal, which matches [the fingers' return to the journaled width](limit_old_or_lost_journal.md); the joint was not confirmed.
+jump by the same amount after a start from one journal, and 7101229 is confirmed as [the fingers' return to the journaled width](limit_old_or_lost_journal.md).
 
 Seeds 7200001-7201000 followed on later code, with 4 violations of P4, 2 of P8 and one finding of P3:
 
 - **7200899, P3, a false finding.** An arm was off during a restore, and returned at 55.18 s. The run took its final reads at 55.63 s, and the arm's two erased picks
   were saved at 55.78 s. A run now goes on for an HTTP timeout after such a return.
-- **7200227, P4: a reinstatement never gets a leader.** Members had changed in both histories, and the simulated operator stops only the newest ones, so former
-  members kept running. With only its member changes, backup, forced recovery and reinstatements, the scenario fails on 9 of seeds 1-48, and on 13 with commit b8ca1118. Most replicas
-  say that a member `holds another history`, and the operator never runs `ledger choose` without a leader. In others a former member moves its store aside without end. Whether
-  `ledger choose` ends all of these was not tried.
+- **7200227, P4:** a reinstatement never got a leader, which is [fixed](../bugs/0.5.0/bug_empty_replica_alternates.md).

@@ -65,6 +65,9 @@ bool Node::Implementation::accept_history(BrainTime now, const Message& message)
   if (get_generation(message.term()) != get_generation(state.get_term()) || has_other_backup) {
     return accept_other_generation(now, message);
   }
+  if (!message.configuration().voters().empty()) {
+    log_contact_time_ = now;
+  }
   const Configuration& configuration = state.log.get_configuration();
   if (is_superseded(MemberId{message.sender_id()}, message.configuration(), configuration)) {
     announce_state(message);
@@ -83,7 +86,7 @@ bool Node::Implementation::accept_other_generation(BrainTime now, const Message&
   // a leader. Only a reply from the leader itself shows that the generation still runs.
   const proto::RaftHistoryReply& response = message.history_reply();
   const bool is_fresh = response.incarnation() == state.get_incarnation(state.get_id());
-  const bool can_join = can_join_generation(message);
+  const bool can_join = can_join_generation(now, message);
   if (can_join && is_fresh) {
     advance_term(now, message.term());
     return true;
@@ -96,7 +99,15 @@ bool Node::Implementation::accept_other_generation(BrainTime now, const Message&
     state.outlasted_generation =
         std::max(state.outlasted_generation, get_history_rank(message).generation);
   }
-  if (must_yield && (!message.has_leader() || (is_fresh && response.is_from_leader()))) {
+  if (must_yield && !message.has_leader() && state.log.get_last_index() == 0) {
+    // An empty log needs no quarantine, and a restart would join the same generation again.
+    if (is_fresh && !message.configuration().voters().empty() && !message.has_restored_position()) {
+      abandoned_generation_ = std::max(abandoned_generation_, get_generation(state.get_term()));
+      log_contact_time_ = now;
+      advance_term(now, message.term());
+      return true;
+    }
+  } else if (must_yield && (!message.has_leader() || (is_fresh && response.is_from_leader()))) {
     if (is_succeeded_by_sender(state, message)) {
       discard_log(now);
       return false;
@@ -132,10 +143,13 @@ void Node::Implementation::discard_log(BrainTime now) {
 }
 
 // True if this log is a prefix of every log of the sender's generation.
-bool Node::Implementation::can_join_generation(const Message& message) const {
+bool Node::Implementation::can_join_generation(BrainTime now, const Message& message) const {
   const bool is_later = message.term() > state.get_term();
   if (state.log.get_last_index() == 0) {
-    return !state.has_leader && (is_later || message.has_leader());
+    // Each change of generation restarts the others' recovery rounds, so it must not alternate.
+    const bool is_abandoned = get_generation(message.term()) <= abandoned_generation_ &&
+                              now - log_contact_time_ <= 2 * state.options.max_election_timeout;
+    return !state.has_leader && ((is_later && !is_abandoned) || message.has_leader());
   }
   // Each replica of a restore proposes a generation, and all take the highest.
   return is_later && state.is_unused_restore() && has_same_restore(state.log, message);

@@ -48,7 +48,7 @@ class Node::Implementation {
   // Returns false if the sender's log and this one may belong to different histories.
   bool accept_history(BrainTime now, const Message& message);
   bool accept_other_generation(BrainTime now, const Message& message);
-  [[nodiscard]] bool can_join_generation(const Message& message) const;
+  [[nodiscard]] bool can_join_generation(BrainTime now, const Message& message) const;
   [[nodiscard]] bool must_yield_to_generation(BrainTime now, const Message& message) const;
   [[nodiscard]] bool is_leader_overdue(BrainTime now) const;
   void announce_to_non_members(BrainTime now);
@@ -68,6 +68,9 @@ class Node::Implementation {
 
   BrainTime leader_presence_time_;  // The last time with state.has_leader, or the start.
   BrainTime announcement_time_;
+  BrainTime log_contact_time_;  // Of the last message from a member with a log of this generation.
+  // The latest generation that the empty log has left for a majority in other generations.
+  std::uint32_t abandoned_generation_ = 0;
   std::uint32_t forced_generation_ = 0;
   Term follower_term_ = 0;
   std::int64_t newest_send_time_ns_ = 0;  // Of the append requests of follower_term_.

@@ -79,6 +79,25 @@ TEST_F(HistoryRuleTest, AnEmptyDiskReturnsToAnEarlierGenerationOnlyForItsLeader)
   EXPECT_FALSE(sent_messages.back().has_quorum_start_time_s());
 }
 
+TEST_F(HistoryRuleTest, AnEmptyDiskStaysWithTheMajorityWhileItAnswers) {
+  start_node({.seed_members = make_ids({0, 1, 2})}, StoredState{});
+  const auto deliver_reply = [&](std::uint32_t sender_id, std::uint32_t generation) {
+    deliver_message(make_history_reply(sender_id, generation));
+    return get_generation(node->get_term());
+  };
+  EXPECT_EQ(deliver_reply(3, kGeneration + 1), kGeneration + 1);
+  EXPECT_EQ(deliver_reply(1, kGeneration), kGeneration + 1);
+  EXPECT_EQ(deliver_reply(2, kGeneration), kGeneration);
+  for (int second = 0; second < 5; ++second) {
+    advance_time(1s);
+    EXPECT_EQ(deliver_reply(3, kGeneration + 1), kGeneration);
+    deliver_reply(1, kGeneration);
+  }
+  EXPECT_FALSE(node->is_obsolete());
+  advance_time(3s);
+  EXPECT_EQ(deliver_reply(3, kGeneration + 1), kGeneration + 1);
+}
+
 TEST_F(HistoryRuleTest, ALogThatHasServedDoesNotJoinARestoreOfItsPosition) {
   Message reply = make_history_reply(1, kGeneration);
   encode_position(get_status().last_position, *reply.mutable_restored_position());
