@@ -39,3 +39,13 @@ A system test on a loaded host found that the operator's last chunk ran on after
 The fuzzer starts a takeover up to 3 s before a restore, a forced recovery or a reinstatement. A reset can bring back a takeover that has ended, so the simulated
 operator then releases the robot again, and P4 counts from that release. The checker accepts the policy's return only if both copies can be lost: a reset, and a restart
 with a journal that is lost, old or failing (seed 7100132 with both stages forced on).
+
+A review narrowed three excuses to their causes:
+
+| Excuse | At first | Now |
+|---|---|---|
+| The policy's return | Any restart, if `journal_failure_fraction` > 0 or a disk fault overlapped | The boot that follows a disk fault, or one before which no write has succeeded since the confirmation (`journal_loss`) |
+| P4 until a late release | After any earlier reset | Not after a reset that ended before the takeover began |
+| A replaced session's step gets no 409 | Any status, timeouts included, after any reset | 404 after a reset, and 200 after one that overlaps the takeover |
+
+Each further late release still extends its excuse, because a robot's late report can state the takeover again.

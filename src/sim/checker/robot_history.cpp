@@ -13,7 +13,7 @@ auto tie_vectors(RobotEvents& events) {
                   events.replies, events.chunk_replays, events.grants, events.scene_changes,
                   events.roaming_gaps, events.traffic, events.motion, events.tracking,
                   events.chunk_timings, events.trace_reads, events.takeovers, events.frames,
-                  events.pictures, events.cellular_traffic);
+                  events.pictures, events.cellular_traffic, events.journal_losses);
 }
 
 template <typename T>
@@ -192,12 +192,18 @@ void RobotHistory::index_link_faults() {
       degraded_times.add_interval(applied.interval);
     }
   }
-  // The ledger has shown the operator a takeover that the preceding reset brought back.
+  // The ledger has shown the operator a takeover that the preceding reset brought back. A reset
+  // that had ended before the takeover began cannot have done so.
+  const auto first_takeover =
+      std::ranges::find_if(context.faults, [&](const AppliedFault& applied) {
+        return applied.fault->kind == FaultKind::kRobotTakeover && applied.includes_robot(robot);
+      });
   for (const TakeoverEvent& event : events.takeovers) {
     std::optional<Duration> reset_time;
     for (const AppliedFault& applied : context.faults) {
       if (is_ledger_reset(*applied.fault) && applied.fault->site == identity.site &&
-          applied.interval.start < event.time) {
+          applied.interval.start < event.time && first_takeover != context.faults.end() &&
+          applied.interval.end > first_takeover->interval.start) {
         reset_time = std::max(reset_time, std::optional(applied.interval.start));
       }
     }

@@ -22,6 +22,7 @@ struct RobotEvents {
   std::vector<ChunkTimingEvent> chunk_timings;
   std::vector<TraceReadEvent> trace_reads;
   std::vector<TakeoverEvent> takeovers;
+  std::vector<JournalLossEvent> journal_losses;
   std::vector<FrameEvent> frames;
   std::vector<PictureEvent> pictures;
   std::vector<GrantEvent> grants;

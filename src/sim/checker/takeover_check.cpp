@@ -45,21 +45,28 @@ void check_operator_chunk(const RobotHistory& robot, const TickRunEvent& run, Du
 }
 
 // Whether both copies of a takeover that the robot confirmed at times.start can be lost by
-// times.end: the ledger's by a reset, and the robot's by a restart with an unreliable journal.
+// times.end: the ledger's by a reset, and the robot's by a boot from a journal that lacks it.
 bool may_have_lost_takeover(const RobotHistory& robot, Interval times) {
+  const auto is_within_times = [&](Duration time) {
+    return time >= times.start && time < times.end;
+  };
   bool has_reset = false;
-  bool is_journal_unreliable = robot.context.scenario->virtual_time.journal_failure_fraction > 0;
+  // The write of a takeover ends before the robot confirms it.
+  bool has_lost_journal =
+      std::ranges::any_of(robot.events.journal_losses, [&](const JournalLossEvent& loss) {
+        return is_within_times(loss.time) && loss.first_failure_time <= times.start;
+      });
   for (const AppliedFault& applied : robot.context.faults) {
-    if (applied.interval.start < times.end && applied.interval.end > times.start) {
-      has_reset |= is_ledger_reset(*applied.fault) && applied.fault->site == robot.identity.site;
-      is_journal_unreliable |=
-          applied.fault->disk != DiskState::kKeep && applied.includes_robot(robot.robot);
+    has_reset |= is_ledger_reset(*applied.fault) && applied.fault->site == robot.identity.site &&
+                 applied.interval.start < times.end && applied.interval.end > times.start;
+    if (applied.fault->disk != DiskState::kKeep && applied.includes_robot(robot.robot)) {
+      const auto next_power_on = std::ranges::lower_bound(
+          robot.events.power_ons, applied.interval.start, {}, &PowerOnEvent::time);
+      has_lost_journal |=
+          next_power_on != robot.events.power_ons.end() && is_within_times(next_power_on->time);
     }
   }
-  return has_reset && is_journal_unreliable &&
-         std::ranges::any_of(robot.events.power_ons, [&](const PowerOnEvent& event) {
-           return event.time >= times.start && event.time < times.end;
-         });
+  return has_reset && has_lost_journal;
 }
 
 }  // namespace

@@ -473,14 +473,16 @@ concept SiteEvent = requires(T event) {
     !std::is_same_v<T, RolloutEvent>;
 
 // An alternative's index is its type code in the file, so new ones go last.
-using Event = std::variant<
-    PowerOnEvent, PowerOffEvent, TickRunEvent, RequestEvent, ReplyEvent, GrantEvent,
-    SceneChangeEvent, RoamingGapEvent, TrafficEvent, MotionEvent, PickEvent, SubmitEvent,
-    TaskReadEvent, FeedPageEvent, PhaseEvent, ReplicasEvent, FaultStartEvent, FaultEndEvent,
-    BrainUsageEvent, ViolationEvent, RunErrorEvent, ResolveEvent, LedgerResetEvent, ActivityEvent,
-    RealTimeEvent, ChunkReplayEvent, WorkerFailureEvent, TrackingEvent, ReplicaOutdatedEvent,
-    ResumeEvent, EventPageEvent, PurgeEvent, IdReuseEvent, AlarmEvent, FinalPickEvent,
-    BrainStartEvent, BrainTerminationEvent, BrainExitEvent, ChunkTimingEvent, FrameEvent,
-    PictureEvent, TraceReadEvent, RolloutEvent, TakeoverEvent, CellularTrafficEvent>;
+using Event =
+    std::variant<PowerOnEvent, PowerOffEvent, TickRunEvent, RequestEvent, ReplyEvent, GrantEvent,
+                 SceneChangeEvent, RoamingGapEvent, TrafficEvent, MotionEvent, PickEvent,
+                 SubmitEvent, TaskReadEvent, FeedPageEvent, PhaseEvent, ReplicasEvent,
+                 FaultStartEvent, FaultEndEvent, BrainUsageEvent, ViolationEvent, RunErrorEvent,
+                 ResolveEvent, LedgerResetEvent, ActivityEvent, RealTimeEvent, ChunkReplayEvent,
+                 WorkerFailureEvent, TrackingEvent, ReplicaOutdatedEvent, ResumeEvent,
+                 EventPageEvent, PurgeEvent, IdReuseEvent, AlarmEvent, FinalPickEvent,
+                 BrainStartEvent, BrainTerminationEvent, BrainExitEvent, ChunkTimingEvent,
+                 FrameEvent, PictureEvent, TraceReadEvent, RolloutEvent, TakeoverEvent,
+                 CellularTrafficEvent, JournalLossEvent>;
 
 }  // namespace fleetbrain::sim

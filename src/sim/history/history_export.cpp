@@ -55,7 +55,8 @@ constexpr auto kTypeNames = std::to_array<std::string_view>({"power_on",
                                                              "trace_read",
                                                              "rollout",
                                                              "takeover",
-                                                             "cellular_traffic"});
+                                                             "cellular_traffic",
+                                                             "journal_loss"});
 static_assert(kTypeNames.size() == std::variant_size_v<Event>);
 
 // Writes kFailedGrasp as "failed_grasp".

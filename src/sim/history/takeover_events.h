@@ -25,4 +25,12 @@ struct TakeoverEvent {
 };
 BOOST_DESCRIBE_STRUCT(TakeoverEvent, (), (time, robot, step, epoch, sequence))
 
+// The robot powered on with a journal whose last writes had failed.
+struct JournalLossEvent {
+  Duration time{};
+  std::uint32_t robot = 0;
+  Duration first_failure_time{};  // No write has succeeded since.
+};
+BOOST_DESCRIBE_STRUCT(JournalLossEvent, (), (time, robot, first_failure_time))
+
 }  // namespace fleetbrain::sim

@@ -56,6 +56,8 @@ struct OperatorContext {
   Random random;
   std::set<std::uint32_t> reenrolled_robots;    // Their last revocation has ended.
   std::map<Duration, Duration> clock_advances;  // Of all wall clocks at once, by time.
+  // Of each site's last ledger reset, or Duration::max() while it runs.
+  std::map<std::uint32_t, Duration> reset_end_times;
   // Each step that awaits the response to a POST holds a copy, until it is destroyed at the latest.
   std::shared_ptr<bool> pending_write_token = std::make_shared<bool>();
 };

@@ -40,6 +40,10 @@ struct RobotShard::Arm final : ArmEnvironment {
   void start_boot() {
     ++boot_count;
     is_restart_pending = false;
+    if (first_write_failure_time) {
+      shard.arm_context_.history.record_event(
+          JournalLossEvent{shard.now_, identity.robot, *first_write_failure_time});
+    }
     simulated.power_on(shard.now_, disk.get_content(),
                        draw_boot_clock(shard.context_.scenario, shard.now_, shard.random_));
   }
@@ -70,6 +74,7 @@ struct RobotShard::Arm final : ArmEnvironment {
   ShardRobot identity;
   std::uint32_t boot_count = 0;
   JournalDisk disk;
+  std::optional<Duration> first_write_failure_time;  // Since the last write that succeeded.
   std::vector<RobotEvent> deferred_events;
   std::list<ActiveZombie> zombies;
 };
@@ -322,8 +327,10 @@ void RobotShard::finish_journal_write(Arm& arm) {
       random_.draw_bernoulli(context_.scenario.virtual_time.journal_failure_fraction);
   if (has_failed) {
     arm.disk.interrupt_write(random_);
+    arm.first_write_failure_time = arm.first_write_failure_time.value_or(now_);
   } else {
     arm.disk.finish_write();
+    arm.first_write_failure_time.reset();
   }
   arm.simulated.handle_journal_completion(now_, !has_failed);
 }

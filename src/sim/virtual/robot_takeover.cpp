@@ -80,12 +80,17 @@ class TakeoverPlanner {
   }
 
   // For a session that another one has replaced. A deposed leader can accept its step, but has no
-  // observation for it. A reset can erase the replacement, or the robot.
+  // observation for it. A reset can erase the robot (404), and one during the takeover can erase
+  // the replacement (200).
   ProcedureStep expect_refusal() {
-    return post_until("/step", {{"session", get_session()}},
-                      [&context = context_, site = location_.site](int status) {
-                        return status == 409 || context.fleet.has_had_ledger_reset(site);
-                      });
+    return post_until(
+        "/step", {{"session", get_session()}},
+        [&context = context_, site = location_.site, start_time = context_.get_time()](int status) {
+          const auto reset = context.reset_end_times.find(site);
+          return status == 409 ||
+                 (reset != context.reset_end_times.end() &&
+                  (status == 404 || (status == 200 && reset->second >= start_time)));
+        });
   }
 
   // The gripper only closes, because the arm must not drop an item.

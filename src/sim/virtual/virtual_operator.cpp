@@ -58,6 +58,9 @@ Result<std::vector<std::uint32_t>> VirtualOperator::start_fault(std::uint32_t fa
     return Error{fmt::format("faults[{}] ({}) could not be applied: {}", fault_index,
                              describe_fault(context_.scenario, fault), brains.error().message)};
   }
+  if (is_ledger_reset(fault)) {
+    context_.reset_end_times[fault.site] = Duration::max();
+  }
   // Step 2 of the recovery checklist.
   if (is_ledger_reset(fault) && context_.scenario.virtual_time.retention_days > 0) {
     context_.ledger.share_records(SiteId{fault.site});
@@ -95,6 +98,7 @@ std::vector<std::uint32_t> VirtualOperator::advance_procedures() {
     if (advance_procedure(procedure)) {
       ended_faults.push_back(fault_index);
       if (const Fault& fault = context_.scenario.faults[fault_index]; is_ledger_reset(fault)) {
+        context_.reset_end_times[fault.site] = context_.get_time();
         // An earlier resumption may still await the response to its request.
         std::ranges::move(plan_resumption(context_, fault.site),
                           std::back_inserter(resumptions_[fault.site]));

@@ -46,5 +46,51 @@ TEST_F(TakeoverCheckTest, FindsAChunkOfALowerEpoch) {
   EXPECT_THAT(run_chunk(3100ms, 3200ms, 2), HasSubstr("while an operator held the robot"));
 }
 
+// An operator holds the robot from 2 s to 9 s, and the ledger is restored from 4 s to 5 s.
+class LostTakeoverTest : public TakeoverCheckTest {
+ protected:
+  // The robot restarts at 6 s, and then runs the policy's chunks.
+  bool has_ownership_violation(DiskState disk = DiskState::kKeep) {
+    scenario.virtual_time.journal_failure_fraction = 0.3;
+    add_fault({.kind = FaultKind::kRobotTakeover}, 2s, 9s, {}, {0});
+    add_fault({.kind = FaultKind::kLedgerRestore}, 4s, 5s);
+    add_fault({.kind = FaultKind::kRobotRestart, .disk = disk}, 5500ms, 6s, {}, {0});
+    add_fallback(2s, 5500ms);
+    power_off(5500ms);
+    power_on(6s);
+    add_fallback(6s, 7s);
+    add_cloud_control(7s, 10s, /*epoch=*/6);
+    return std::ranges::any_of(list_violations(), [](const std::string& violation) {
+      return violation.find("while an operator held the robot") != std::string::npos;
+    });
+  }
+};
+
+TEST_F(LostTakeoverTest, FindsALossWithoutAFailedWrite) { EXPECT_TRUE(has_ownership_violation()); }
+
+TEST_F(LostTakeoverTest, FindsALossIfOnlyLaterWritesFailed) {
+  add_event(JournalLossEvent{6s, 0, /*first_failure_time=*/3100ms});
+  EXPECT_TRUE(has_ownership_violation());
+}
+
+TEST_F(LostTakeoverTest, AcceptsALossIfNoWriteOfTheTakeoverSucceeded) {
+  add_event(JournalLossEvent{6s, 0, /*first_failure_time=*/2990ms});
+  EXPECT_FALSE(has_ownership_violation());
+}
+
+TEST_F(LostTakeoverTest, AcceptsALossAfterABootFromAnEmptyDisk) {
+  EXPECT_FALSE(has_ownership_violation(DiskState::kEmpty));
+}
+
+TEST_F(CheckerTest, LateReleaseExcusesFallbackOnlyAfterAResetThatCanHaveRestoredTheTakeover) {
+  add_run_with_fallback(2s, 8s);
+  add_fault({.kind = FaultKind::kRobotTakeover}, 2s, 3s, {}, {0});
+  add_event(TakeoverEvent{7900ms, 0, TakeoverStep::kLateRelease});
+  add_fault({.kind = FaultKind::kLedgerRestore}, 500ms, 1s);
+  expect_violation("P4: still in fallback");
+  add_fault({.kind = FaultKind::kLedgerRestore}, 3500ms, 4s);
+  expect_no_violation();
+}
+
 }  // namespace
 }  // namespace fleetbrain::sim
