@@ -49,7 +49,7 @@ Result<bool> ChunkPublisher::publish_chunk(const ChunkHeader& header, const prot
     gap_end_ = header.start_time;
   }
   newest_ = header;
-  newest_.expiry_time = expiry_time;
+  newest_.expiry_time = newest_expiry_time_ = expiry_time;
   newest_step_ = trajectory.step;
   policy_state_.handle_accepted_chunk(header, message);
   chunk->header = newest_;

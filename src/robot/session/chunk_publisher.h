@@ -26,6 +26,8 @@ class ChunkPublisher {
   PolicyStateStore& get_policy_state() { return policy_state_; }
   [[nodiscard]] const ChunkHeader& get_newest_header() const { return newest_; }
   [[nodiscard]] RobotTime get_coverage_end() const { return newest_.expiry_time; }
+  // Like get_coverage_end, but a scene change does not reset it.
+  [[nodiscard]] RobotTime get_newest_expiry_time() const { return newest_expiry_time_; }
   // The arm follows the newest chunk exactly, or its parent until it starts.
   [[nodiscard]] bool is_following_plan(const MotionSnapshot& snapshot) const {
     const PlanSequence sequence = snapshot.selector.get_started_sequence();
@@ -43,6 +45,7 @@ class ChunkPublisher {
   ChunkHeader newest_;
   PlanSequence parent_sequence_;  // That of newest_, unless it continues a chunk of its owner.
   Duration newest_step_{};
+  RobotTime newest_expiry_time_;
   RobotTime gap_end_;
   PolicyStateStore policy_state_;
 };

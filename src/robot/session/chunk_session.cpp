@@ -390,8 +390,8 @@ void ChunkSession::handle_probe_reply(RobotTime now, proto::ProbeReply message) 
   if (is_outdated || timing_.is_stall_critical(now, message)) {
     message.set_can_serve(false);
   }
-  // An attempt keeps its model version, unless that would stop the arm.
-  if (now < publisher_.get_coverage_end() && !refusal_.is_refused() &&
+  // An attempt keeps its model version, unless the owner leaves the arm without a chunk.
+  if (now < publisher_.get_newest_expiry_time() && !refusal_.is_refused() &&
       context_.timings.get_tracer().would_change_version(message.model_version_hash())) {
     message.set_has_capacity(false);
   }

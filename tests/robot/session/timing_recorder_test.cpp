@@ -117,6 +117,21 @@ TEST_F(TimingRecorderTest, OptionalMoveToAnotherVersionWaitsForTheEndOfTheAttemp
   EXPECT_EQ(cluster.get_status().owner_id, BrainId{1});
 }
 
+TEST_F(TimingRecorderTest, SceneChangeAllowsNoOptionalMoveToAnotherVersion) {
+  start_task("task");
+  cluster.run_for(500ms);
+  cluster.brains[0].schedule.set_handover(proto::RequestSchedule::HANDOVER_IF_CAPACITY);
+  // A scene change follows a chunk, while the probe of the standby is in flight.
+  for (int index = 0; index < 5; ++index) {
+    const auto chunk_count = cluster.get_status().counters.accepted_chunk_count;
+    ASSERT_TRUE(cluster.run_until(
+        [&] { return cluster.get_status().counters.accepted_chunk_count > chunk_count; }));
+    cluster.get_core().notify_scene_change();
+    cluster.run_for(300ms);
+  }
+  EXPECT_THAT(finish_task().model_versions(), ElementsAre("v0"));
+}
+
 // The owner's first chunk can still be on its way, and would run after the move.
 TEST_F(TimingRecorderTest, OptionalMoveWaitsUntilTheAttemptKnowsItsVersion) {
   cluster.brains[0].modify_reply = nullptr;
