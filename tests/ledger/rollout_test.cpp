@@ -118,6 +118,20 @@ TEST_F(RolloutTest, RepeatedStartChangesNothingAndAnotherVersionIsRefused) {
   EXPECT_TRUE(is_rollout_running(get_model().model().rollout()));
 }
 
+TEST_F(RolloutTest, AttemptLeavesAStoppedVersionOnlyIfItsRobotIsRefused) {
+  start_rollout();
+  submit_task("task", {.robot_id = 1});
+  robot.start_task();
+  site.busy_brains.insert(BrainId{get_robot(1).owner().brain_id()});
+  change_model(ModelRequest::ACTION_ROLL_BACK, "v2");
+  run_robots(4s);
+  EXPECT_EQ(get_owner_version(1), "v2");
+  robot.state.set_control_state(proto::SyncRequest::CONTROL_STATE_REFUSED);
+  robot.state.set_go_local_reason(proto::GoLocal::REASON_INPUT_REFUSED);
+  run_robots(2s);
+  EXPECT_EQ(get_owner_version(1), "v1");
+}
+
 TEST_F(RolloutTest, VersionThatFailsItsGraspsIsRolledBack) {
   start_rollout();
   for (int index = 0; index < 300; ++index) {

@@ -186,7 +186,10 @@ bool plan_sync_leases(BrainTime now, LeaderContext& context, const proto::RobotC
     copy_decision(context, decision, choose_addresses(context, sync, *owner, *standby),
                   *operation.mutable_lease_change());
   }
-  return decision.move_to_standby && !has_input_fault;
+  // A quarantine applies on every brain, but another version can accept a refused input.
+  return decision.move_to_standby &&
+         (!has_input_fault || (decision.changes_version &&
+                               sync.go_local_reason() == proto::GoLocal::REASON_INPUT_REFUSED));
 }
 
 void add_grants(const LeaderContext& context, RobotId robot_id, proto::BootReply& reply) {

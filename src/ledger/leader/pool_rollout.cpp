@@ -138,6 +138,11 @@ bool PoolRollout::is_planned(const proto::Rollout& rollout) const {
   return !is_more_advanced(rollout, rollout_);
 }
 
+bool PoolRollout::is_aborted(const std::string& version, bool is_refused) const {
+  return version == rollout_.new_version() &&
+         (rollout_.aborts_attempts() || (is_refused && is_rollout_stopped(rollout_)));
+}
+
 std::uint64_t PoolRollout::hash_robot(RobotId robot_id) const {
   return Random(rollout_.id(), robot_id.value)();
 }

@@ -32,9 +32,7 @@ class PoolRollout {
     return is_canary_ ? rollout_.old_version() : "";
   }
   // Whether a robot should leave `version` even during an attempt.
-  [[nodiscard]] bool is_aborted(const std::string& version) const {
-    return rollout_.aborts_attempts() && version == rollout_.new_version();
-  }
+  [[nodiscard]] bool is_aborted(const std::string& version, bool is_refused) const;
   // `rollout` is the committed one, which the plan can lag behind.
   void fill_directive(const proto::Rollout& rollout, const proto::LoadReport& report,
                       proto::ModelDirective& directive) const;

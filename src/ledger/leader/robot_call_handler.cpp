@@ -176,7 +176,7 @@ void RobotCallHandler::handle_boot(BrainTime now, const proto::RobotCall& call,
                                              cause + " needs ledger_version=5"));
   }
   context_.placement.set_robot_pool(now, robot_id, pool);
-  rollouts_.set_version_goal(now, robot_id, pool, /*task=*/nullptr);
+  rollouts_.set_version_goal(now, robot_id, pool, /*task=*/nullptr, /*is_refused=*/false);
   proto::Operation operation;
   proto::BootOperation& boot = *operation.mutable_boot_robot();
   boot.set_robot_id(robot_id.value);
@@ -213,7 +213,8 @@ void RobotCallHandler::handle_sync(BrainTime now, const proto::RobotCall& call,
     const proto::Task* task = context_.state.get_tasks().find_robot_task(robot_id);
     task = task != nullptr && !has_outcome(sync, get_attempt_key(*task)) ? task : nullptr;
     rollouts_.set_version_goal(now, robot_id,
-                               context_.state.get_robots().get_robot(robot_id).pool(), task);
+                               context_.state.get_robots().get_robot(robot_id).pool(), task,
+                               sync.control_state() == proto::SyncRequest::CONTROL_STATE_REFUSED);
     relay_.record_sync(now, robot_id, sync);
     advice.moves_to_standby = !context_.state.get_robots().get_robot(robot_id).has_takeover() &&
                               plan_sync_leases(now, context_, call, plan);

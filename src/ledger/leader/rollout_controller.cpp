@@ -130,7 +130,7 @@ void RolloutController::exchange_rollout(BrainTime now, const proto::LoadReport&
 }
 
 void RolloutController::set_version_goal(BrainTime now, RobotId robot_id, const std::string& name,
-                                         const proto::Task* task) {
+                                         const proto::Task* task, bool is_refused) {
   VersionGoal goal;
   Pool* pool = find_active_pool(now, name);
   if (pool != nullptr) {
@@ -140,7 +140,9 @@ void RolloutController::set_version_goal(BrainTime now, RobotId robot_id, const 
   if (task != nullptr) {
     const std::string version =
         task->model_versions().empty() ? "" : *task->model_versions().rbegin();
-    goal = pool != nullptr && pool->rollout.is_aborted(version) ? goal : VersionGoal{version};
+    if (pool == nullptr || !pool->rollout.is_aborted(version, is_refused)) {
+      goal = {version};
+    }
   }
   goal.standby_version = pool != nullptr ? pool->rollout.get_standby_version() : "";
   context_.placement.set_version_goal(robot_id, std::move(goal));

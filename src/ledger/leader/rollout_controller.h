@@ -17,9 +17,9 @@ class RolloutController {
   void exchange_rollout(BrainTime now, const proto::LoadReport& report,
                         proto::LoadReportReply& reply);
   // Call it before placement decides on a boot or a sync. `task` is that of the attempt that the
-  // robot still works on, or nullptr.
+  // robot still works on, or nullptr. `is_refused`: its owner replies without a usable chunk.
   void set_version_goal(BrainTime now, RobotId robot_id, const std::string& pool,
-                        const proto::Task* task);
+                        const proto::Task* task, bool is_refused);
   // For each sync of a robot that runs its owner's chunks.
   void record_service(BrainTime now, RobotId robot_id);
   // For an idle robot: whether its next attempt should wait for its move to another version.

@@ -382,7 +382,9 @@ class Placement::Implementation {
     const BrainView& owner = pool_.get_brain(now, *robot.brains.owner);
     if (robot.allows_version_move && !robot.joints.is_preferred(owner)) {
       if (const auto* target = versions_.draw_target(now, pool_, robot.joints, owner, random_)) {
-        return advise_move(now, robot_id, target);
+        PlacementDecision decision = advise_move(now, robot_id, target);
+        decision.changes_version = true;
+        return decision;
       }
     }
     const JointCompatibility preference = robot.joints.get_standby_preference(owner);

@@ -42,6 +42,7 @@ struct PlacementDecision {
   std::optional<BrainId> new_owner;
   std::optional<BrainId> new_standby;
   bool move_to_standby = false;
+  bool changes_version = false;  // That move is to another model version.
 };
 
 // The model version whose brains a robot should have, as far as they exist.
