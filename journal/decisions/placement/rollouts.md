@@ -33,6 +33,7 @@ robot, so the three were not identified one by one. All paths to a second versio
 |---|---|
 | An optional move: advice, eviction, a slow owner | The standby's probe reply names its version. A robot that is covered and not refused declines another one |
 | The same before the attempt's first chunk. A request to the previous owner is still answered, and its chunk runs | The robot declines until it knows its version. Without this rule, seed 1 had **32** mixed attempts, because the load check below leaves more robots waiting for a move |
+| The same just after a scene change, which ends the coverage. On seed 712, at 7c73ddbe, a robot was probing its standby at that moment. It got the standby's chunk 9 ms before its owner's | The robot declines until its newest chunk would have expired |
 | A task reaches a brain that has just seen its last attempt end, and drains | The leader assigns none there, and the brain waits 1 s for those on their way |
 
 Tried and removed: a brain that is about to change refused optional moves. It closed a window of one round trip, and took capacity from shed robots.
@@ -92,4 +93,10 @@ At 23c5400d, which has later changes to the robots' failover, the same seeds had
 
 300 seeds were run with a version that crashes, raises, hangs or returns NaN. 13 missed P4 or P8, which assume a model that works; five were traced, and all had NaN.
 Two of those five **completed** a rollout of a version that never picked: three robots gave no significant comparison, and failed attempts satisfied `min_attempts = 2`.
-A stage now needs a pick, and 15 failures without one stop the version. The fuzzer still draws no faulty version, because the checker would need a new excuse for it.
+A stage now needs a pick, and 15 failures without one stop the version.
+
+In a later sample (seed 242), an arm that a NaN version refused stayed on it for 30 s after the rollout had stopped. The leader planned its move at each sync,
+and then dropped the advice, as for any robot with an input fault. A move to another version is now exempt, unless the robot is in quarantine.
+A refused robot also leaves a stopped version during its attempt, whatever has stopped it.
+
+The fuzzer still draws no faulty version, because that [raises its failure rate](../../open/limit_faulty_versions.md).

@@ -25,6 +25,9 @@ vLLM-Omni answers with a bare array, and reports an exception in a map. The adap
 The request that the adapter replays to test a server is a robot's. It gets a new id, or the test would enter that robot's history.
 
 **Limit.** With the third behaviour and `max_sessions` above 1, robots reset each other. Nothing is mixed, but the model has no history, and the adapter cannot tell.
+The handshake of RoboArena's server has six fields, none of which counts histories, and vLLM-Omni's DreamZero announces the same six. No reply shows a reset.
+Two tests were rejected by reasoning. The reply's format names the server, but the history belongs to the policy behind it, which can keep several.
+A comparison of replies with and without an interleaved session needs a deterministic model, and these sample noise.
 A server that evicts at exactly `max_sessions` can evict a live session before a dead one; that also costs only history.
 
 ## Versions
