@@ -27,4 +27,5 @@ the other robots of that batch would wait for the old version to load.
 
 - Seed 1017: a robot with a bad input [moves before its failure is known](limit_failed_batches_before_result.md).
 - Seeds 2001, 3277 and 3355 miss P4 by 20 to 970 ms, and pass with a sound version. They were not traced.
-- Seeds 2168 (P4), 2171 (P8: no suspension after 7 failed grasps), 2363 (P8) and 3260 (a position jump of 1.5 times the limit) fail with a sound version too. They were not traced.
+- Seeds 2168 (P4), 2171 (P8: no suspension after 7 failed grasps), 2363 (P8) and 3260 (a position jump of 1.5 times the limit) fail with a sound version too. The first three were not traced.
+  In 3260 only the gripper jumps, from 80 to 75.5 mm with the arm at rest, within 4 s of a restart. That matches the [return of the fingers](limit_old_or_lost_journal.md); the tick was not identified.
