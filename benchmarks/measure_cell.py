@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Measures what one Wi-Fi cell carries in fleetsim's contention model. See docs/wifi.md.
+"""Measures what one Wi-Fi cell carries in fleetsim's contention model. See docs/reference/wifi.md.
 
 capacity:   arms per cell against rate and frame size, for fleetbrain and for the envelope.
 codecs:     arms per cell against image quality, for JPEG, video and the envelope of each.

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
-"""Checks the includes under src/ against the table of directories in docs/architecture.md."""
+"""Checks the includes under src/ against the table of directories in
+docs/design/architecture.md."""
 
 import re
 import sys
@@ -13,7 +14,7 @@ ALWAYS_ALLOWED = ["fleetbrain", "support/common"]
 
 def read_allowed_directories() -> dict[str, list[str]]:
     """Maps each directory in the table's first column to the patterns in its last."""
-    section = (ROOT / "docs/architecture.md").read_text().partition("## Directories")[2]
+    section = (ROOT / "docs/design/architecture.md").read_text().partition("## Directories")[2]
     rows = re.findall(r"^\| `(.*?)` \|.*\|(.*)\|$", section.partition("\n## ")[0], re.MULTILINE)
     return {directory: [directory, *ALWAYS_ALLOWED, *re.findall("`(.*?)`", patterns)]
             for directory, patterns in rows}
@@ -22,7 +23,7 @@ def read_allowed_directories() -> dict[str, list[str]]:
 def find_errors(allowed_directories: dict[str, list[str]]) -> Iterator[str]:
     for path in sorted([*ROOT.glob("src/**/*.cpp"), *ROOT.glob("src/**/*.h")]):
         directory = str(path.parent.relative_to(ROOT / "src"))
-        prefix = f"{path.relative_to(ROOT)}: docs/architecture.md"
+        prefix = f"{path.relative_to(ROOT)}: docs/design/architecture.md"
         if directory not in allowed_directories:
             yield f"{prefix} does not list {directory}"
             continue

@@ -1,5 +1,6 @@
 /*
- * Recovery of Raft members from old and empty disks (src/raft/recovery.cpp, docs/consensus.md).
+ * Recovery of Raft members from old and empty disks (src/raft/recovery.cpp,
+ * docs/design/consensus.md).
  *
  * Abstractions:
  * - Each leader appends one entry, so a log is a set of terms and its position is the highest.

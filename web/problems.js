@@ -1,4 +1,5 @@
-// Derives what is wrong with a site, and what to do about it. docs/runbook.md has the full steps.
+// Derives what is wrong with a site, and what to do about it. docs/operations/runbook.md has the
+// full steps.
 
 import { formatCount, formatName, formatNames, formatNumber, formatRate } from "./dom.js";
 import { adviseOnFailedTasks } from "./failure_advice.js";

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs one ledger benchmark against the release build. docs/performance.md describes them.
+# Runs one ledger benchmark against the release build. docs/reference/performance.md describes them.
 # Usage: run.sh writes|cpu|failover|elections|history|interference|site|endpoints|clients|retention [--help]
 set -euo pipefail
 

@@ -13,7 +13,8 @@ PHY_BITS_PER_S = (36e6, 72e6, 108e6)  # By MCS.
 
 
 def generate_scenario(seed: int) -> str:
-    """Returns a scenario at 75-100% of the demand that P4 allows (docs/history_format.md)."""
+    """Returns a scenario at 75-100% of the demand that P4 allows
+    (docs/reference/history_format.md)."""
     generator = random.Random(seed)
     is_cell = generator.random() < 0.55
     load = generator.uniform(0.75, 1)

@@ -1,4 +1,5 @@
-"""A deployment, whose fields are the scenario keys of docs/scenarios.md, and its TOML text."""
+"""A deployment, whose fields are the scenario keys of docs/reference/scenarios.md, and its TOML
+text."""
 
 import json
 from dataclasses import asdict, dataclass, field

@@ -7,7 +7,7 @@ from deployment import BRAIN_FAULT_KINDS, LINK_FAULT_KINDS, Deployment
 from reference import Reference
 
 PROBE_INTERVAL_S = 0.1
-# Of docs/guarantees.md and docs/ledger.md.
+# Of docs/guarantees.md and docs/design/ledger.md.
 RECOVERY_LIMIT_S = 2
 SILENT_ROBOT_TIMEOUT_S = 5
 FIRST_RETRY_BACKOFF_S = 1

@@ -1,4 +1,4 @@
-# An example Prometheus configuration that discovers the chart's pods. See docs/kubernetes.md.
+# An example Prometheus configuration that discovers the chart's pods. See docs/guides/kubernetes.md.
 global:
   scrape_interval: 5s  # It adds to the time until a further brain starts.
   evaluation_interval: 5s

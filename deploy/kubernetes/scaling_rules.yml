@@ -1,4 +1,4 @@
-# The metric of the chart's autoscaler. See docs/kubernetes.md.
+# The metric of the chart's autoscaler. See docs/guides/kubernetes.md.
 groups:
   - name: fleetbrain_scaling
     rules:

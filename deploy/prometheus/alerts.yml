@@ -1,4 +1,4 @@
-# Each alert has a section in docs/runbook.md, which `runbook` links to.
+# Each alert has a section in docs/operations/runbook.md, which `runbook` links to.
 groups:
   - name: fleetbrain
     rules:

@@ -13,7 +13,7 @@ inline constexpr std::size_t kMaxInterfaceCount = 4;
 // A lower budget carries no pick, and is probably meant in megabytes.
 inline constexpr std::uint64_t kMinBudgetBytesPerDay = 100'000;
 
-// One way from the robot to its brains; see docs/second_radio.md.
+// One way from the robot to its brains; see docs/guides/second_radio.md.
 struct NetworkInterface {
   // As `ip link` shows it. The interface may be absent or down at any time.
   std::string name;

@@ -8,7 +8,7 @@
 
 namespace fleetbrain {
 
-// Ticks, requests and chunks as MCAP files. See docs/recording.md.
+// Ticks, requests and chunks as MCAP files. See docs/guides/recording.md.
 struct RecordingOptions {
   // Created if absent. Empty turns recording off.
   std::filesystem::path directory;

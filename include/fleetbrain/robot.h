@@ -72,7 +72,7 @@ class RobotRuntime {
   bool use_permit(RobotTime now) noexcept;
   // Ends the attempt. Without a permit only kFailed is accepted, and gives the task back. Returns
   // false if the outcome is not accepted, or `details` exceeds its limits. During a closing,
-  // kFailed and kUnknown wait for later ticks to show the contact; see docs/picks.md.
+  // kFailed and kUnknown wait for later ticks to show the contact; see docs/guides/picks.md.
   bool report_outcome(PickOutcome outcome, const OutcomeDetails& details = {}) noexcept;
   // Ends an attempt in PickState::kInterrupted, where report_outcome refuses kFailed, and lets the
   // robot take tasks again. Returns false in any other state.

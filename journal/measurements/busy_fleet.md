@@ -11,7 +11,7 @@ so the smallest cluster with slack has 40 machines for the arms and 50 for the b
 
 The machines have 3 cores each, on shared hosts whose speed varies by up to a factor of 2. A brain machine runs three brains of one rack.
 The tunnel adds about 2 ms to a round trip. No machine was excluded and no run was repeated. The model is a timed wait.
-Each machine ran [`fleetsim run`](../../docs/real_runs.md#on-several-machines) and `benchmarks/machines/sample_machine.py`, and
+Each machine ran [`fleetsim run`](../../docs/reference/real_runs.md#on-several-machines) and `benchmarks/machines/sample_machine.py`, and
 `summarize_machines.py` gave their tables. The phases come from the exported history. Where a cell has two values, they are seeds 1 and 2.
 
 ## Release 0.4.0

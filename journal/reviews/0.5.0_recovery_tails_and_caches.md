@@ -19,7 +19,7 @@ virtual time, as means of 4 seeds. No run after the change had avoidable fallbac
 
 ## Worker caches
 
-One run with real processes, configured from [the guide](../../docs/worker_caches.md): 3 brains of 2 Python workers, and 6 picking arms. The faults were an exception in a
+One run with real processes, configured from [the guide](../../docs/guides/worker_caches.md): 3 brains of 2 Python workers, and 6 picking arms. The faults were an exception in a
 half-written batch, a killed worker, pauses of 0.06, 0.12 and 2 s, a killed owner, and a restart of all brains.
 
 The policy checked each of 2,003 uses of a cache for its robot, task and scene, the order of requests, its age, `is_cache_new` and `cache_age_s`, and that it was neither freed nor half written.

@@ -5,7 +5,7 @@ A model that did not write them reviewed these at 4bcb3d2b. No person has.
 **Read:** the source of the evacuation (1333ebaf) and part of that of the commands for joined brains (4e18708d, 7ddd4ff7), the changes to
 `test_joining.py` and to the zone harness, and the whole chart. Neither change loosens a test. **Not read:** the sizing of zones and the scaling advisor.
 
-**Ran** [the guide](../../docs/zones.md), with loopback addresses for its hosts and no ssh: two edges of three brains, one joined cloud brain, and 30 simulated arms for 70 s.
+**Ran** [the guide](../../docs/guides/zones.md), with loopback addresses for its hosts and no ssh: two edges of three brains, one joined cloud brain, and 30 simulated arms for 70 s.
 The cloud brain was paused for 4 s, killed and replaced. A rollout then ran, and a ledger leader was killed. No promise was violated, all 380 picks were saved,
 and the longest recovery took 519 ms. The host was overloaded (1.8% late ticks). The chart was only rendered, with `helm template` 4.2.
 

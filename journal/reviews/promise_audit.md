@@ -1,7 +1,7 @@
 # Audit of the promises
 
 `fleetsim`'s checker was written together with the product, so the two can share a mistake. The audit
-in `tests/audit` ([manual](../../docs/audit.md)) was written without reading `src/sim/checker`, by a
+in `tests/audit` ([manual](../../tests/audit/README.md)) was written without reading `src/sim/checker`, by a
 model that had written none of the product. The README did not exist yet. A
 [second audit](#second-audit) added it, the operator procedures and separate machines, and a
 [third](#third-audit) what stops without a majority. A [fourth](#fourth-audit) followed the scheduling by demand.
@@ -219,7 +219,7 @@ product, but had reviewed the changes to `src/sim/checker` before writing these 
 
 ### Runs
 
-Besides those in [the manual](../../docs/audit.md#results), at 1ce2d71 and with the corrected quorum:
+Besides those in [the manual](../../tests/audit/README.md#results), at 1ce2d71 and with the corrected quorum:
 
 | Run | Result |
 |---|---|
@@ -289,4 +289,4 @@ A reading of the safety changes since b14f337, real runs, and [150,000 fuzzer se
 | `overload_faults.toml` had no `go_local`, against a minimum of 1,000 | Idle arms slow down enough for the brains to carry all, at 288 ppm | The scenario sets `min_idle_rate_hz = 5`, and keeps its limits |
 
 The last two were the only findings of six real runs and one of `operations` just before e707e2e, on seed 538013692.
-[The manual](../../docs/audit.md#results) has the runs after the fixes. The fuzzer purges no task, so it could not find the first two.
+[The manual](../../tests/audit/README.md#results) has the runs after the fixes. The fuzzer purges no task, so it could not find the first two.

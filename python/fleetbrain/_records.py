@@ -179,7 +179,7 @@ class Timings:
     chunks: int
     fallback_ms: int
     max_missed_chunks: int
-    parts: Mapping[str, Quantiles | None]  # By the names of docs/timings.md.
+    parts: Mapping[str, Quantiles | None]  # By the names of docs/guides/timings.md.
 
 
 @dataclass(frozen=True)

@@ -1,4 +1,4 @@
-"""An operator's control of one arm (docs/stuck_arms.md). fleetbrain.client exports it."""
+"""An operator's control of one arm (docs/guides/stuck_arms.md). fleetbrain.client exports it."""
 
 from __future__ import annotations
 

@@ -1,4 +1,5 @@
-"""A typed client of the warehouse API (docs/api.md). It needs only the standard library."""
+"""A typed client of the warehouse API (docs/reference/api.md). It needs only the standard
+library."""
 
 from __future__ import annotations
 
@@ -264,7 +265,7 @@ class Client:
         return Takeover(post, force, reason)
 
     def get_model(self, pool: str = "default") -> ModelStatus:
-        """Returns the pool's model versions and its newest rollout (docs/rollouts.md)."""
+        """Returns the pool's model versions and its newest rollout (docs/guides/rollouts.md)."""
         return parse_record(ModelStatus, self._call("GET", _make_model_path(pool)))
 
     def compare_versions(self, baseline: str | None = None, candidate: str | None = None, *,

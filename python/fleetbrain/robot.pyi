@@ -1,4 +1,4 @@
-"""Connects a Python control loop to a fleetbrain cluster. See docs/robot_integration.md."""
+"""Connects a Python control loop to a fleetbrain cluster. See docs/guides/robot_integration.md."""
 
 from collections.abc import Callable, Mapping, Sequence
 from os import PathLike
@@ -89,7 +89,7 @@ class SessionState(_Enumeration):
 
 
 class GripSensor:
-    """How the runtime can tell that a gripper is empty. See docs/picks.md.
+    """How the runtime can tell that a gripper is empty. See docs/guides/picks.md.
 
     `resolution` is the largest error of the measured width, in metres. `latency_s` is the longest
     time from a command to the measurement or signal of its effect, including polling.
@@ -148,7 +148,8 @@ class TickOutput:
 
 
 class NetworkInterface:
-    """One way to the brains; see docs/second_radio.md. A name alone stands for an unmetered one."""
+    """One way to the brains; see docs/guides/second_radio.md. A name alone stands for an unmetered
+    one."""
 
     def __init__(self, name: str, *, is_metered: bool = False,
                  budget_bytes_per_day: int | None = None) -> None: ...
@@ -241,7 +242,8 @@ class VideoOptions:
 
 
 class RecordingOptions:
-    """Writes ticks, requests and chunks to MCAP files in `directory`. See docs/recording.md."""
+    """Writes ticks, requests and chunks to MCAP files in `directory`. See
+    docs/guides/recording.md."""
 
     def __init__(self, directory: str | PathLike[str], *, duration_s: float = 10,
                  records_picks: bool = False, max_buffer_bytes: int = ...,

@@ -44,8 +44,8 @@ struct Route {
 // Builds the response for a LedgerResponse with STATUS_OK.
 using ResponseRenderer = std::function<HttpResponse(const proto::LedgerResponse& response)>;
 
-// The HTTP API of one brain (docs/api.md). Reads no file but a time zone's, has no timer, and reads
-// a clock only for a token that expires. Not thread-safe: call it on the thread of the
+// The HTTP API of one brain (docs/reference/api.md). Reads no file but a time zone's, has no timer,
+// and reads a clock only for a token that expires. Not thread-safe: call it on the thread of the
 // LedgerClient, and destroy it after the last callback.
 class ApiHandler {
  public:

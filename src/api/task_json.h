@@ -8,7 +8,7 @@
 #include "fleetbrain/result.h"
 #include "proto/task.pb.h"
 
-// The JSON form of tasks (docs/api.md).
+// The JSON form of tasks (docs/reference/api.md).
 namespace fleetbrain {
 
 struct Submission {

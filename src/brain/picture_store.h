@@ -14,7 +14,7 @@ struct PictureMemory {
   bool is_exhausted = false;  // A picture did not fit.
 };
 
-// The pictures of one robot that this process has decoded; see docs/video_references.md.
+// The pictures of one robot that this process has decoded; see docs/design/video_references.md.
 //
 // Replies confirm the newest one. A full store rejects new pictures and evicts none, because the
 // robot may already have received the confirmation of each.

@@ -10,7 +10,7 @@
 #include "support/common/check.h"
 #include "support/common/file.h"
 
-// The three steps that rotate the cluster secret (docs/access.md).
+// The three steps that rotate the cluster secret (docs/operations/access.md).
 namespace fleetbrain {
 namespace {
 

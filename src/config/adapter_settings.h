@@ -11,7 +11,7 @@
 #include "config/cluster_config.h"
 #include "fleetbrain/tensor.h"
 
-// Which policy a brain's workers run, and how they reach it. See docs/policies.md.
+// Which policy a brain's workers run, and how they reach it. See docs/guides/policies.md.
 namespace fleetbrain {
 
 class TomlTable;

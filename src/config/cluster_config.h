@@ -115,7 +115,7 @@ enum class IdleMode : std::uint8_t { kRun, kHold };
 // In the order of the enumerators.
 inline const std::vector<std::string_view> kIdleModeNames = {"run", "hold"};
 
-// A cache for each robot on one worker; see docs/worker_caches.md.
+// A cache for each robot on one worker; see docs/guides/worker_caches.md.
 struct CacheConfig {
   double robot_mib = 0;
   double worker_mib = 0;

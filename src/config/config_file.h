@@ -12,7 +12,7 @@
 #include "support/http/http_server_settings.h"
 #include "support/logging/log.h"
 
-// The configuration file of docs/configuration.md.
+// The configuration file of docs/reference/configuration.md.
 namespace fleetbrain {
 
 inline constexpr std::uint32_t kMaxListedId = 1'000'000;  // Of a brain, rack or site in the file.

@@ -119,7 +119,7 @@ std::string render_policy(std::string_view prefix, const PolicyConfig& policy) {
   std::string text = fmt::format(
       R"(
 [{}policy]
-kind = "simulated"  # Or python or openpi; see docs/policies.md.
+kind = "simulated"  # Or python or openpi; see docs/guides/policies.md.
 max_batch = {}  # Robots in one call of the policy.
 {}{}{}idle = "hold"  # Skips the policy for an arm at rest without a task. Default: run; hold for openpi.
 

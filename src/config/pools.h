@@ -10,7 +10,7 @@
 #include "fleetbrain/result.h"
 #include "support/common/labels.h"
 
-// The pools of docs/pools.md.
+// The pools of docs/guides/pools.md.
 namespace fleetbrain {
 
 // In a cluster with named pools, each robot has one label with this prefix, which names its pool.

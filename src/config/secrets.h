@@ -9,7 +9,7 @@
 #include "fleetbrain/result.h"
 #include "protocol/keys.h"
 
-// The secrets directory of docs/configuration.md.
+// The secrets directory of docs/reference/configuration.md.
 namespace fleetbrain {
 
 inline constexpr std::string_view kClusterSecretFileName = "cluster.key";

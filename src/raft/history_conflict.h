@@ -4,7 +4,8 @@
 
 #include "raft/types.h"
 
-// The rules for two members whose logs may belong to different histories (docs/consensus.md).
+// The rules for two members whose logs may belong to different histories
+// (docs/design/consensus.md).
 namespace fleetbrain::raft {
 
 // What a member knows about the quorum of its own generation.

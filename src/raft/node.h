@@ -26,7 +26,7 @@ Message make_absence_reply(const Message& request, Term known_leader_term,
 std::string_view get_role_name(Role role);
 
 // One member of a Raft group. Performs no I/O and reads no clock; not thread-safe. Every Node
-// starts in Role::kRecovering, because its disk may be old (docs/consensus.md).
+// starts in Role::kRecovering, because its disk may be old (docs/design/consensus.md).
 //
 // After any batch of calls, call drain_output. Everything proposed between two drains shares one
 // write and one message per follower.

@@ -1,4 +1,4 @@
-"""Single HTTP requests to a cluster, as docs/api.md describes them, without retries."""
+"""Single HTTP requests to a cluster, as docs/reference/api.md describes them, without retries."""
 
 import http.client
 import json

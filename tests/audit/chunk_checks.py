@@ -37,7 +37,7 @@ def check_chunk_runs(boot: Boot) -> Iterator[Finding]:
 
 
 def check_motion(boot: Boot) -> Iterator[Finding]:
-    """Every command respects the joints' limits; see docs/robot_integration.md."""
+    """Every command respects the joints' limits; see docs/guides/robot_integration.md."""
     for motion in boot.events["motion"]:
         if max(motion["position_jump_ratio"], motion["acceleration_ratio"]) > 1 + 1e-6:
             yield Finding("robot.joint_limit", str(motion))

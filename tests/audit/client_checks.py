@@ -1,4 +1,4 @@
-"""Checks the record of one site's RecordingClient against docs/api.md.
+"""Checks the record of one site's RecordingClient against docs/reference/api.md.
 
 Each task, and the feed, only moves forward through totally ordered versions. Reads are therefore
 linearizable only if none returns a version below one that a finished call had already shown.
@@ -16,7 +16,8 @@ from recording_client import Call
 
 EXPECTED_STATUSES = {"submit": (200, 201, 409, 429), "cancel": (200, 404, 409),
                      "read": (200, 404), "feed": (200,), "counts": (200,)}
-# docs/api.md: a write without an Idempotency-Key gets 429 if it has waited unread for this time.
+# docs/reference/api.md: a write without an Idempotency-Key gets 429 if it has waited unread for
+# this time.
 MAX_UNREAD_TIME_NS = 1_000_000_000
 # The order within one attempt. `queued` carries the number of the attempt that it follows.
 OPEN_STATES = ("assigned", "started", "in_doubt", "queued")
@@ -75,7 +76,7 @@ def check_task(calls: list[Call], feed_calls: list[Call], is_grasped: bool) -> I
     if "cancelled" in closed_states and is_grasped:
         yield "api.cancelled_but_executed"
     for kind, has_effect in (("submit", bool(successes)), ("cancel", "cancelled" in closed_states)):
-        # docs/api.md: a request that got 429 has changed nothing.
+        # docs/reference/api.md: a request that got 429 has changed nothing.
         statuses = {call.status for call in calls if call.kind == kind}
         if has_effect and 429 in statuses and statuses.isdisjoint((0, 200, 201, 503)):
             yield "api.refused_but_applied"

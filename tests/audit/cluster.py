@@ -1,4 +1,5 @@
-"""A cluster on random loopback addresses, operated only as docs/operations.md describes."""
+"""A cluster on random loopback addresses, operated only as docs/operations/operations.md
+describes."""
 
 import os
 import random

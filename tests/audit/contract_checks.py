@@ -34,7 +34,8 @@ EXPECTED_RECORD: dict[str, Any] = {
     "P3.feed_after_corruption": BACKUP_FEED,
     # Submit, read, feed, /healthz, /metrics, ledger status.
     "P3.statuses_without_majority": [503, 503, 503, 200, 200, 200],
-    # docs/api.md. For no role, read, submit and admin: a read, a cancel and a resolve of no task.
+    # docs/reference/api.md. For no role, read, submit and admin: a read, a cancel and a resolve of
+    # no task.
     "api.roles": [[401, 401, 401], [200, 403, 403], [200, 404, 403], [200, 404, 404]],
     "api.revoked_token": 401,
     "api.revoked_robot": 0,
@@ -53,7 +54,7 @@ EXPECTED_RECORD: dict[str, Any] = {
     "P3.resolved_once": [task_id == "doubt" for task_id in BACKUP_FEED],
     "P5.pinned_queue_limit": [MAX_QUEUED_TASKS // 10, 404],
     "P5.queue_limit": [MAX_QUEUED_TASKS, 429, 404],
-    # docs/ledger_operations.md and docs/operations.md
+    # docs/operations/ledger_operations.md and docs/operations/operations.md
     "ledger.second_bootstrap": 409,
     "ledger.forced_recovery": [True, [*BACKUP_FEED, "forced"], RESTORED_TASK, "queued"],
     "ledger.restore": [True, [*BACKUP_FEED, "forced", "restored"], RESTORED_TASK, "queued"],

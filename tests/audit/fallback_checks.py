@@ -1,4 +1,4 @@
-"""The avoidable fallback of docs/scenarios.md, and P4."""
+"""The avoidable fallback of docs/reference/scenarios.md, and P4."""
 
 import bisect
 import itertools

@@ -1,4 +1,4 @@
-"""Recomputes the keys of report.json that the README cites, from docs/scenarios.md."""
+"""Recomputes the keys of report.json that the README cites, from docs/reference/scenarios.md."""
 
 import math
 from collections import Counter

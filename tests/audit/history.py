@@ -1,4 +1,4 @@
-"""Types and interval arithmetic for the JSON Lines of docs/history_format.md."""
+"""Types and interval arithmetic for the JSON Lines of docs/reference/history_format.md."""
 
 import math
 from collections.abc import Iterable

@@ -1,6 +1,7 @@
 """Checks an exported history in one pass, holding the events of one site or robot at a time.
 
-Written from docs/history_format.md and docs/scenarios.md alone. It shares no code with fleetsim.
+Written from docs/reference/history_format.md and docs/reference/scenarios.md alone. It shares no
+code with fleetsim.
 """
 
 import itertools

@@ -1,4 +1,4 @@
-"""One arm on the Python SDK of docs/robot_integration.md, which records its own ticks."""
+"""One arm on the Python SDK of docs/guides/robot_integration.md, which records its own ticks."""
 
 import resource
 import sys

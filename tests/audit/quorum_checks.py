@@ -8,7 +8,7 @@ from history import MILLISECOND_NS, Event, Finding, Interval
 from site_checks import Site, get_attempt
 
 # Until it steps down, a leader may send again what it committed earlier. That takes at most the
-# longest election timeout plus 150 ms; see docs/consensus.md.
+# longest election timeout plus 150 ms; see docs/design/consensus.md.
 STEP_DOWN_DURATION_NS = 1150 * MILLISECOND_NS
 
 

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""A warehouse client, written from docs/api.md, that records every request and response.
+"""A warehouse client, written from docs/reference/api.md, that records every request and response.
 
 As a program it runs until SIGINT or SIGTERM, makes its final read, and writes calls-SITE.jsonl.
 """

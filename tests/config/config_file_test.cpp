@@ -75,7 +75,7 @@ TEST(ConfigFileTest, SiteUsesItsHomeZoneAndThoseOfNoOtherSite) {
 }
 
 TEST(ConfigFileTest, DocumentedKeysHaveTheDefaultValues) {
-  const auto page = read_file(FLEETBRAIN_SOURCE_DIRECTORY "/docs/configuration.md");
+  const auto page = read_file(FLEETBRAIN_SOURCE_DIRECTORY "/docs/reference/configuration.md");
   ASSERT_TRUE(page);
   const std::size_t begin = page->find("format_version");
   const std::string text = page->substr(begin, page->find("[[policy.joints]]") - begin);

@@ -1,4 +1,5 @@
-"""The steps of docs/kubernetes.md. scripts/test_kubernetes.sh provides the programs and network."""
+"""The steps of docs/guides/kubernetes.md. scripts/test_kubernetes.sh provides the programs and
+network."""
 
 import json
 import re

@@ -90,8 +90,8 @@ def make_clock_environment(offset: str) -> dict[str, str]:
 
 
 def read_example(page: str, language: str) -> str:
-    """Returns the first code block in `language` of a page of the manual."""
-    text = (SOURCE_DIRECTORY / "docs" / page).read_text()
+    """Returns the first code block in `language` of a guide."""
+    text = (SOURCE_DIRECTORY / "docs/guides" / page).read_text()
     return str(re.findall(f"```{language}\n(.*?)```", text, re.DOTALL)[0])
 
 

@@ -1,4 +1,4 @@
-"""Reads and edits the records in revoked_keys/ (docs/storage.md)."""
+"""Reads and edits the records in revoked_keys/ (docs/design/storage.md)."""
 
 import hashlib
 from contextlib import suppress

@@ -70,7 +70,7 @@ def test_export_agrees_with_the_report_and_its_reference(run_directory):
     assert header["version"] == 1
     steps = Counter(event["step"] for event in events if event["type"] == "pick")
     assert steps["place"] == read_report(run_directory)["picks_physical"] > 0
-    reference = (SOURCE_DIRECTORY / "docs/history_format.md").read_text()
+    reference = (SOURCE_DIRECTORY / "docs/reference/history_format.md").read_text()
     for name in {name for event in events for name in (event["type"], *event)}:
         assert f"`{name}`" in reference
 
@@ -89,7 +89,7 @@ def test_real_brains_decode_simulated_video_through_a_restart(tmp_path: Path) ->
 
 
 def test_every_report_key_is_documented(run_directory):
-    reference = (SOURCE_DIRECTORY / "docs/scenarios.md").read_text()
+    reference = (SOURCE_DIRECTORY / "docs/reference/scenarios.md").read_text()
     for key in read_report(run_directory):
         for prefix in ("chunk_boundary_", "handover_", "fallback_entry_"):
             key = key.removeprefix(prefix)

@@ -27,7 +27,7 @@ def get_leader_metrics(cluster: LocalCluster) -> str:
 
 
 def test_each_alert_has_a_runbook_section() -> None:
-    runbook = (SOURCE_DIRECTORY / "docs/runbook.md").read_text()
+    runbook = (SOURCE_DIRECTORY / "docs/operations/runbook.md").read_text()
     assert re.findall(r"alert: (\w+)", RULES_PATH.read_text()) == re.findall(r"## (\w+)", runbook)
 
 

@@ -1,4 +1,4 @@
-"""The examples of docs/timings.md and docs/task_trace.md."""
+"""The examples of docs/guides/timings.md and docs/guides/task_trace.md."""
 
 import re
 import shlex

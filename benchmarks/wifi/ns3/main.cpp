@@ -1,4 +1,4 @@
-// Compares fleetsim's contention model with ns-3. See docs/wifi.md.
+// Compares fleetsim's contention model with ns-3. See docs/reference/wifi.md.
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>

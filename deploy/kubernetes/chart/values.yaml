@@ -1,4 +1,4 @@
-# One release runs the brains of one zone. See docs/kubernetes.md.
+# One release runs the brains of one zone. See docs/guides/kubernetes.md.
 
 # Required. The cluster's file: --set-file config=fleetbrain.toml
 config: ""

@@ -9,6 +9,6 @@
 
 ## Two related leads, left as they are
 
-- **A 409 for an id that only another history has purged.** The ledger cannot tell a reuse from a duplicate, so it refuses, as [documented](../../../docs/retention.md#after-a-recovery).
+- **A 409 for an id that only another history has purged.** The ledger cannot tell a reuse from a duplicate, so it refuses, as [documented](../../../docs/operations/retention.md#after-a-recovery).
 - **`ledger resume` is refused over one pick although every arm has reported.** It happens if a reused id's purge record is lost. The second pick
   then is really uncounted, and its task has an alarm. Naming any arm resumes the site: `ReusedIdWithoutItsPurgeRecordNeedsAnAcceptedRobotToResume`.

@@ -5,7 +5,7 @@
 (`mistaken_recovery_blocks_cold_start`). The disks equal those after a correct recovery, so no rule can know which history is real.
 
 **Rule.** Precedence, which uses clocks, now decides only which history pauses. A store is quarantined with one of
-[four proofs](../../../docs/consensus.md#histories), or by `ledger choose`. Choosing a history without a leader marks its stores as reinstated.
+[four proofs](../../../docs/design/consensus.md#histories), or by `ledger choose`. Choosing a history without a leader marks its stores as reinstated.
 That existing mechanism gives a hold, overrides the records, and makes it the later history for good.
 
 | Option | Result |

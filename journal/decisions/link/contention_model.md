@@ -72,4 +72,4 @@ That controller carried far fewer arms than the envelope (`measure_cell.py capac
 | Envelope, staggered | 588 | 429 | 293 | 166 | 81 |
 
 Staggering gains 2 to 21% in arms, more with larger frames. Staggering whole batches instead of single arms keeps
-[nearly all of that gain](../../../docs/wifi.md#capacity), so full batches and a staggered cell do not conflict.
+[nearly all of that gain](../../../docs/reference/wifi.md#capacity), so full batches and a staggered cell do not conflict.

@@ -1,7 +1,7 @@
 # The brain sets the start time
 
 The other design is `b14f337`: the robot fixed a chunk's start when it sent the request.
-[Scheduling](../../../docs/scheduling.md) has the rules that replaced it. Figures here are from virtual time, in fallback ticks
+[Scheduling](../../../docs/design/scheduling.md) has the rules that replaced it. Figures here are from virtual time, in fallback ticks
 per million, on seed 1 unless stated.
 
 ## The problem
@@ -21,7 +21,7 @@ They met the scenarios that they were tuned on, and failed between them:
 | `slow_call`, avoidable | 2,145, with deferred chunks counted as control | 23,578 | 2,346 |
 | `mixed_brains`, avoidable | 4,907 | 385 | 256 |
 
-The last column precedes the new link controller, which sends fewer copies. [Capacity](../../../docs/capacity.md) has the
+The last column precedes the new link controller, which sends fewer copies. [Capacity](../../../docs/reference/capacity.md) has the
 current figures.
 
 ## Decisions

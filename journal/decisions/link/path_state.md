@@ -13,7 +13,7 @@ The robot also had three estimators of one link: round trips in `SessionTiming`,
 a second interface is a second controller. The split alone left the history hashes of `small`, `power_on_burst` and `contended_two_streams` unchanged.
 A path that becomes active inherits jitter and loss, which mostly arise on the shared hop, and shifts its round trips by its own probes' distance.
 
-`DeliveryMonitor` applies [the rule](../../../docs/protocol.md#a-path-that-passes-only-probes).
+`DeliveryMonitor` applies [the rule](../../../docs/design/protocol.md#a-path-that-passes-only-probes).
 
 | Option | Why not, or why |
 |---|---|

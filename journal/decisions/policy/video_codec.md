@@ -3,7 +3,7 @@
 ## Problem
 
 JPEG filled a Wi-Fi cell at about 72 busy arms. Inter-frame coding had been rejected for three costs: key frames after each loss, a decoder
-for each robot, and x264's licence. References to [confirmed pictures](../../../docs/video_references.md) remove the first. This entry is about the pixels.
+for each robot, and x264's licence. References to [confirmed pictures](../../../docs/design/video_references.md) remove the first. This entry is about the pixels.
 
 All figures are from a 32-core host at a load of 11 to 35. The clips are a DROID episode (one wrist camera, two fixed ones) and a two-armed
 robot of Robo-Dopamine (two wrists, one fixed), at 224 x 224 and 10 Hz with noise of sigma 2. They were H.264 already, and are not in the repository.

@@ -29,7 +29,7 @@ A cache is valid for one robot, lease epoch, attempt and scene. Idle robots get 
 
 ## Result
 
-[The manual](../../../docs/worker_caches.md#what-it-gains) has the figures: 26 arms against 8 at 9.9 Hz, which is 3.25 times, for a target of 2.5.
+[The manual](../../../docs/guides/worker_caches.md#what-it-gains) has the figures: 26 arms against 8 at 9.9 Hz, which is 3.25 times, for a target of 2.5.
 The limit is 29.3 arms, at one batch of 6 + b + 12 + 9b/5 ms in each period. Two workers on each brain gave the same rates on seed 1, with 15 to 25 arms for each.
 At 5 arms the p99 of the latency is 62 ms, and at 26 it is 146-161 ms; both stages at 10 Hz have 164-168 ms at 8 arms.
 

@@ -1,7 +1,7 @@
 # Recording and replay
 
 A failed pick left an outcome and a reason, but not what the policy saw or what the arm did. The figures of the chosen
-design are in [the manual](../../../docs/recording.md#cost). The first two sections and that on a shared directory
+design are in [the manual](../../../docs/guides/recording.md#cost). The first two sections and that on a shared directory
 were measured on the first version, commit 1cf4112a. Options without a figure were rejected on paper, and not built.
 
 ## Off the tick

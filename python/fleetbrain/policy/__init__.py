@@ -1,4 +1,4 @@
-"""Runs a Python function as the policy of a brain's worker. See docs/policies.md."""
+"""Runs a Python function as the policy of a brain's worker. See docs/guides/policies.md."""
 
 from fleetbrain.policy.values import (
     ActionKind, Batch, Cache, Chunk, Joint, Observation, Output, PickState, Plan, Purpose, Task)

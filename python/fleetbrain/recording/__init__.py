@@ -1,4 +1,4 @@
-"""Reads a robot's recordings, and replays a policy on them. See docs/recording.md."""
+"""Reads a robot's recordings, and replays a policy on them. See docs/guides/recording.md."""
 
 from fleetbrain.recording.mcap import RecordingError
 from fleetbrain.recording.messages import Message, read_messages, read_metadata

@@ -1,4 +1,4 @@
-"""Exports recorded picks as a LeRobot dataset. See docs/recording.md."""
+"""Exports recorded picks as a LeRobot dataset. See docs/guides/recording.md."""
 
 import argparse
 import sys

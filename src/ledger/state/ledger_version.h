@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <stdexcept>
 
-// Versions of a site's log commands and stored records. docs/upgrades.md has the rules.
+// Versions of a site's log commands and stored records. docs/operations/upgrades.md has the rules.
 namespace fleetbrain {
 
 inline constexpr std::uint32_t kLedgerVersion1 = 1;

@@ -2,7 +2,7 @@
 
 #include "ledger/state/task_transaction.h"
 
-// The replacement of old closed tasks by tombstones (docs/retention.md).
+// The replacement of old closed tasks by tombstones (docs/operations/retention.md).
 namespace fleetbrain {
 
 // Bounds the time for which one purge occupies a replica's thread.

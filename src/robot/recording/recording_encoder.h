@@ -7,7 +7,7 @@
 
 namespace fleetbrain {
 
-// The topics, schemas and metadata of docs/recording.md.
+// The topics, schemas and metadata of docs/guides/recording.md.
 class RecordingEncoder {
  public:
   // `clock_offset` is the wall clock minus the robot's clock.

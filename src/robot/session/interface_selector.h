@@ -9,7 +9,7 @@
 namespace fleetbrain {
 
 // Probes the network interfaces that carry no requests, and chooses the one that does; see
-// docs/second_radio.md. It does nothing for a robot with fewer than two.
+// docs/guides/second_radio.md. It does nothing for a robot with fewer than two.
 //
 //   The active interface                        The robot changes to the first one on which
 //   gets no reply from any brain                any brain answers

@@ -11,8 +11,8 @@
 
 namespace fleetbrain {
 
-// Fits the robot's traffic to its share of the access point; see docs/link_control.md. All robots
-// of one access point measure the same queue, and so approach the same congestion level.
+// Fits the robot's traffic to its share of the access point; see docs/design/link_control.md. All
+// robots of one access point measure the same queue, and so approach the same congestion level.
 class LinkController {
  public:
   LinkController(const RobotOptions& options, std::uint64_t random_seed);

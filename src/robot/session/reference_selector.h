@@ -8,7 +8,7 @@
 namespace fleetbrain {
 
 // Chooses the encoding of the next observation: JPEG, a key frame, or a frame that refers to the
-// newest picture that the owner has confirmed. See docs/video_references.md.
+// newest picture that the owner has confirmed. See docs/design/video_references.md.
 class ReferenceSelector {
  public:
   // Besides the reference. The oldest is dropped, so a round trip of more periods means key frames.

@@ -7,7 +7,7 @@
 
 namespace fleetbrain {
 
-// The part of link control that only video needs; see docs/link_control.md. A queue delays
+// The part of link control that only video needs; see docs/design/link_control.md. A queue delays
 // confirmations, which enlarges frames, which lengthens the queue. These rules break that loop.
 class VideoControl {
  public:

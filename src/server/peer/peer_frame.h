@@ -9,7 +9,7 @@
 #include "fleetbrain/result.h"
 #include "protocol/keys.h"
 
-// The frames between brains, as described in docs/configuration.md.
+// The frames between brains, as described in docs/reference/configuration.md.
 namespace fleetbrain {
 
 inline constexpr std::size_t kPeerHeaderBytes = 10;

@@ -14,7 +14,8 @@ struct FrameContent {
   std::size_t jpeg_bytes = 0;
 };
 
-// The mean size on the wire; see docs/scenarios.md. `reference` is nullptr for a key frame.
+// The mean size on the wire; see docs/reference/scenarios.md. `reference` is nullptr for a key
+// frame.
 double compute_frame_bytes(const ControlSettings& control, const FrameContent& content,
                            const FrameContent* reference);
 

@@ -2,7 +2,7 @@
 
 #include "sim/checker/run_context.h"
 
-// What P8 allows one robot of a bad_input fault to cost, by the figures of docs/policies.md.
+// What P8 allows one robot of a bad_input fault to cost, by the figures of docs/guides/policies.md.
 namespace fleetbrain::sim {
 
 // Of P4.

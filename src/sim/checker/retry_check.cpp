@@ -10,7 +10,7 @@
 namespace fleetbrain::sim {
 namespace {
 
-// The figures of docs/ledger.md. The durations leave a margin for clock drift.
+// The figures of docs/design/ledger.md. The durations leave a margin for clock drift.
 constexpr std::size_t kMaxFailedGraspCount = 3;
 constexpr std::size_t kMaxReturnCount = 20;
 constexpr Duration kMinBackoff = 950ms;

@@ -12,7 +12,7 @@ namespace {
 constexpr Duration kMaxIdleWait = 10s;
 constexpr Duration kIdleSampleInterval = 100ms;
 
-// By docs/ledger.md.
+// By docs/design/ledger.md.
 Duration get_retry_backoff(std::uint64_t ended_attempt_count) {
   return std::min<Duration>((1 << std::min<std::uint64_t>(ended_attempt_count, 7)) / 2 * 1s, 60s);
 }
@@ -33,8 +33,8 @@ std::uint64_t count_earlier_attempts(const TaskEvents& task, const PickEvent& as
   return std::max<std::uint64_t>(total_count, 1) - 1;
 }
 
-// By docs/ledger.md: after 5 failed grasps in a row a robot can be suspended. It then takes a task
-// after 15 s, and each further one after twice the previous interval.
+// By docs/design/ledger.md: after 5 failed grasps in a row a robot can be suspended. It then takes
+// a task after 15 s, and each further one after twice the previous interval.
 Duration find_max_trial_wait(const SiteEvents& events, std::uint32_t robot_id, Duration time) {
   std::multimap<Duration, PickStep> steps;
   for (const auto& [task_id, task] : events.tasks) {

@@ -108,7 +108,7 @@ std::string compare_trace(const RobotHistory& robot, const TraceReadEvent& trace
   return {};
 }
 
-// Nothing that docs/task_trace.md lists can have lost the robot's report.
+// Nothing that docs/guides/task_trace.md lists can have lost the robot's report.
 bool must_have_timings(const RobotHistory& robot) {
   return robot.boots.size() == 1 &&
          robot.context.scenario->virtual_time.outdated_brain_count == 0 &&

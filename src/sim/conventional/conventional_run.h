@@ -6,11 +6,11 @@
 #include "sim/history/history.h"
 #include "sim/scenario/scenario.h"
 
-// A model of a conventional design, to compare fleetbrain with (docs/comparison.md): hashed
-// placement, first-in-first-out batches, no refusal, one lease per robot that is acquired again
-// with a state resync after a timeout, and no fence at the robot. It shares the links, the batch
-// times, the faults and the checker with the other runs, and none of the product's cores. It has no
-// motion and no tasks.
+// A model of a conventional design, to compare fleetbrain with (docs/reference/comparison.md):
+// hashed placement, first-in-first-out batches, no refusal, one lease per robot that is acquired
+// again with a state resync after a timeout, and no fence at the robot. It shares the links, the
+// batch times, the faults and the checker with the other runs, and none of the product's cores. It
+// has no motion and no tasks.
 namespace fleetbrain::sim {
 
 struct ConventionalSettings {

@@ -14,9 +14,9 @@
 #include "sim/history/timing_events.h"
 #include "sim/history/video_events.h"
 
-// The raw facts of a run; docs/history_format.md is the reference. Every time is on the run's
-// timeline, which all writers share and whose origin is arbitrary. Events may be recorded in any
-// order, by any writer. `robot` is an index into list_robots() (a clone takes an unused index);
+// The raw facts of a run; docs/reference/history_format.md is the reference. Every time is on the
+// run's timeline, which all writers share and whose origin is arbitrary. Events may be recorded in
+// any order, by any writer. `robot` is an index into list_robots() (a clone takes an unused index);
 // `site`, `brain` and `fault` are indices in the scenario.
 namespace fleetbrain::sim {
 

@@ -9,8 +9,8 @@
 namespace fleetbrain::sim {
 
 // Stands between the brains that connect to one brain and that brain's peer port, and delays or
-// drops whole frames (docs/configuration.md). It belongs to the thread of its loop, and is
-// destroyed only after the loop has stopped.
+// drops whole frames (docs/reference/configuration.md). It belongs to the thread of its loop, and
+// is destroyed only after the loop has stopped.
 class PeerRelay {
  public:
   // Returns the extra delay of a frame from brain `sender` to brain `receiver`, unless it is lost.

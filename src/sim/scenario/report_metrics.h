@@ -74,8 +74,8 @@ BOOST_DESCRIBE_STRUCT(RolloutMetrics, (),
                       (rollouts_completed, rollouts_stopped, rollouts_rolled_back,
                        new_version_attempts, mixed_version_attempts))
 
-// The numeric keys of report.json, which [expect] may limit. docs/scenarios.md defines each. A
-// quantile or ratio without samples is 0. BOOST_DESCRIBE_STRUCT takes at most 52 members.
+// The numeric keys of report.json, which [expect] may limit. docs/reference/scenarios.md defines
+// each. A quantile or ratio without samples is 0. BOOST_DESCRIBE_STRUCT takes at most 52 members.
 struct ReportMetrics : ActivityMetrics, RecoveryMetrics, PlanMetrics, ZoneMetrics, RolloutMetrics {
   std::uint64_t violation_count = 0;
   double load = 0;

@@ -12,7 +12,7 @@
 #include "policy/simulated/input_effect.h"
 #include "sim/scenario/task_defect.h"
 
-// The content of a scenario file. docs/scenarios.md defines each key.
+// The content of a scenario file. docs/reference/scenarios.md defines each key.
 namespace fleetbrain::sim {
 
 // With zones, `count` and `rack_count` are their sums.

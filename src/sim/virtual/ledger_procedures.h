@@ -9,8 +9,8 @@
 
 namespace fleetbrain::sim {
 
-// Plans the procedures of docs/ledger_operations.md for one site. They refer to this object, and
-// must run one at a time.
+// Plans the procedures of docs/operations/ledger_operations.md for one site. They refer to this
+// object, and must run one at a time.
 class LedgerProcedures {
  public:
   LedgerProcedures(OperatorContext& context, std::uint32_t site) : context_(context), site_(site) {}

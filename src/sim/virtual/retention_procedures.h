@@ -9,8 +9,8 @@
 
 namespace fleetbrain::sim {
 
-// Plans the procedures of docs/retention.md for one site. They refer to this object, and must run
-// one at a time.
+// Plans the procedures of docs/operations/retention.md for one site. They refer to this object, and
+// must run one at a time.
 class RetentionProcedures {
  public:
   RetentionProcedures(OperatorContext& context, std::uint32_t site)

@@ -29,7 +29,7 @@ constexpr std::size_t kMaxCachedRobotCount = 128;
 constexpr Duration kElectionTimeout = 60s;
 // Above the backoffs of the most retries that a task can get. Ledger version 1 retries for ever.
 constexpr Duration kMaxDrainExtension = 30min;
-// By docs/ledger.md, the longest wait of a zone whose robots are all suspended.
+// By docs/design/ledger.md, the longest wait of a zone whose robots are all suspended.
 constexpr Duration kMaxTrialInterval = 5min;
 constexpr const char* kOpenTaskDescription = "a task is still open";
 constexpr Duration kDrainPollInterval = 100ms;

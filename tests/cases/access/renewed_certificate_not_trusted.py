@@ -1,5 +1,5 @@
 """Clients that follow the documented certificate renewal must keep their access (OPS-24,
-docs/operations.md).
+docs/operations/operations.md).
 
 The guide says: "Append the new certificate to each client's trusted file", replace tls.crt and
 tls.key, and reload. The new pair comes from `fleetbrain init` in a scratch directory, the product's

@@ -1,11 +1,11 @@
 """The revoked key of a removed site's robot must not work in a site that is added later (SEC-5,
 SEC-6, OPS-27).
 
-docs/configuration.md: a site's id is "never reused: robot keys derive from it". A pilot site with
-one replica is added, its robot 1 is enrolled and disabled, and its [[sites]] table is deleted. Then
-`site add south` follows the guide. If the bootstrap is refused because of the pilot's store, the
-operator deletes that store, whose site no longer exists. Control: the pilot's table stays in the
-file.
+docs/reference/configuration.md: a site's id is "never reused: robot keys derive from it". A pilot
+site with one replica is added, its robot 1 is enrolled and disabled, and its [[sites]] table is
+deleted. Then `site add south` follows the guide. If the bootstrap is refused because of the pilot's
+store, the operator deletes that store, whose site no longer exists. Control: the pilot's table
+stays in the file.
 """
 
 import json

@@ -2,8 +2,8 @@
 their start.
 
 That includes the entries saved while the command retries a brain that restarts (B9, TASK-19 to
-TASK-21, API-2; docs/api.md: "Retry with a cursor, not with `end`"). A command that exits with an
-error instead is also right. CASE_CONTROL=1 does not restart the brain.
+TASK-21, API-2; docs/reference/api.md: "Retry with a cursor, not with `end`"). A command that exits
+with an error instead is also right. CASE_CONTROL=1 does not restart the brain.
 """
 
 import json

@@ -1,7 +1,7 @@
 """With --timeout 5, a read must succeed while one follower of three is paused (OPS-29, API-1).
 
-docs/cli.md says that a request is retried "on one brain after another". 24 commands each choose
-their first brain at random. CASE_CONTROL=1 kills the follower instead.
+docs/reference/cli.md says that a request is retried "on one brain after another". 24 commands each
+choose their first brain at random. CASE_CONTROL=1 kills the follower instead.
 """
 
 import signal

@@ -1,4 +1,5 @@
-"""--date-format takes a pattern of strptime with the year, the month and the day (docs/tasks.md).
+"""--date-format takes a pattern of strptime with the year, the month and the day
+(docs/guides/tasks.md).
 
 A CSV file has the due time 20270131 1400, as ERP systems export it.
 

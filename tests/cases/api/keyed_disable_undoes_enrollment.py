@@ -1,4 +1,5 @@
-"""A copy of a `disable` that has succeeded must change nothing (docs/api.md, Idempotency-Key).
+"""A copy of a `disable` that has succeeded must change nothing (docs/reference/api.md,
+Idempotency-Key).
 
 A client disables a robot that is disabled already, with a key and the `key_generation` that it has
 read, and gets 200. The robot is enrolled again. A delayed copy of the request then arrives.

@@ -1,6 +1,6 @@
 """`--resolution` must be refused for a task whose current attempt states another outcome.
 
-docs/tasks.md promises that. The operator enters findings in `outcome` of `task list --json`.
+docs/guides/tasks.md promises that. The operator enters findings in `outcome` of `task list --json`.
 CASE_CONTROL=1 enters them in a field `resolution` beside the id.
 """
 

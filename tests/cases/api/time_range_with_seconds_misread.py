@@ -1,4 +1,4 @@
-"""A due time that is a range must be refused (docs/tasks.md, CHANGELOG.md 0.4.0).
+"""A due time that is a range must be refused (docs/guides/tasks.md, CHANGELOG.md 0.4.0).
 
 A CSV file has the delivery window 08:00:00-10:00:00. An ISO 8601 offset has no seconds, so this
 text is only a range.

@@ -1,11 +1,11 @@
 """Working arms must not end in the fallback for good because one of three brains has other
 policy.joints.
 
-OPS-27 and docs/operations.md: brains tolerate different versions of the file. CTL-6 and P4: a robot
-whose owner cannot serve it moves to its standby within 2 s. docs/placement.md: a robot probes the
-target before it moves. Brain 1 is drained, and restarted with a file in which one joint limit
-differs. The other two have ample capacity. A brain that refuses to start, or that gets no robot,
-passes too. Control input: brain 1 is restarted with the same joints.
+OPS-27 and docs/operations/operations.md: brains tolerate different versions of the file. CTL-6 and
+P4: a robot whose owner cannot serve it moves to its standby within 2 s. docs/design/placement.md: a
+robot probes the target before it moves. Brain 1 is drained, and restarted with a file in which one
+joint limit differs. The other two have ample capacity. A brain that refuses to start, or that gets
+no robot, passes too. Control input: brain 1 is restarted with the same joints.
 """
 
 import time

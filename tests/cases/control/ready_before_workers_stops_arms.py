@@ -1,5 +1,5 @@
-"""The rolling restart of docs/operations.md must stop no arm if two of the three brains can carry
-all of them.
+"""The rolling restart of docs/operations/operations.md must stop no arm if two of the three brains
+can carry all of them.
 
 Each brain has 4 workers. After a restart they load the model one after the other, 4 s apart. The
 loop runs `brain check-restart`, restarts the brain and waits for /readyz.

@@ -1,5 +1,5 @@
 """An arm must fail over to its standby after that brain's address has been changed as
-docs/operations.md says.
+docs/operations/operations.md says.
 
 OPS-27: changing a brain's address works while the fleet runs. CTL-1, CTL-5, CTL-6 and P4: a robot
 whose owner fails moves to its standby, without a quorum too, and is under cloud control within 2 s.

@@ -1,10 +1,10 @@
 """A wave of tasks for held arms must stop at the number of arms that the brain can serve at
 min_rate_hz.
 
-CTL-10: "Tasks stay queued if one more would not fit at min_rate_hz"; docs/idle_arms.md, "A wave of
-tasks". With idle = "hold", 24 arms are powered on one after the other, and then 24 tasks are
-submitted. The policy loops over its batch, and takes 20 ms for each robot, so 9 working arms fit.
-No arm may lose cloud control while it has a task. Control input: idle = "run".
+CTL-10: "Tasks stay queued if one more would not fit at min_rate_hz"; docs/guides/idle_arms.md, "A
+wave of tasks". With idle = "hold", 24 arms are powered on one after the other, and then 24 tasks
+are submitted. The policy loops over its batch, and takes 20 ms for each robot, so 9 working arms
+fit. No arm may lose cloud control while it has a task. Control input: idle = "run".
 """
 
 import time

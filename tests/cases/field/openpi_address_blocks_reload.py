@@ -2,8 +2,8 @@
 OPS-28).
 
 The servers restart with other IP addresses under the same names. fleetbrain.toml does not change.
-The operator then revokes a token as docs/operations.md says. The reload must succeed, and the token
-must get 401.
+The operator then revokes a token as docs/operations/operations.md says. The reload must succeed,
+and the token must get 401.
 
 Control: the addresses stay.
 """

@@ -1,11 +1,11 @@
 """Following the runbook and the recovery checklist must not pick one order twice (B9;
-docs/audit.md: one final state).
+tests/audit/README.md: one final state).
 
-A task is queued in the backup. It then ends `failed` after three failed grasps. As docs/runbook.md
-advises, the bin is corrected and the work is submitted under a new id, which is picked. After a
-restore the operator follows the checklist, whose step 5 names only cancelled tasks. The failed task
-must not run, or step 5 must name failed tasks. Control input: the failed task is retried under its
-own id, which is the runbook's other advice.
+A task is queued in the backup. It then ends `failed` after three failed grasps. As
+docs/operations/runbook.md advises, the bin is corrected and the work is submitted under a new id,
+which is picked. After a restore the operator follows the checklist, whose step 5 names only
+cancelled tasks. The failed task must not run, or step 5 must name failed tasks. Control input: the
+failed task is retried under its own id, which is the runbook's other advice.
 """
 
 import re
@@ -54,7 +54,7 @@ wait_for_reports(cluster)
 cluster.submit_tasks(prefix, 1)
 checklist_step = re.search(
     r"(?s)\*\*Repeat what clients did.*?\n\d\. ",
-    (PROJECT.directory / "docs/ledger_operations.md").read_text(),
+    (PROJECT.directory / "docs/operations/ledger_operations.md").read_text(),
 )
 if checklist_step and "failed" in checklist_step[0]:
     cluster.send_request("POST", f"{SITE_PATH}/tasks/{task_id}/cancel")

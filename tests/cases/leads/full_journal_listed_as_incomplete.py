@@ -1,5 +1,5 @@
 """An intact journal with two picks since the backup must not be listed as `incomplete_journal`
-(OPS-10, docs/ledger.md).
+(OPS-10, docs/design/ledger.md).
 
 That reason means "over 25,000 picks" since the surviving state, or a dropped pick "that the ledger
 lacks". This arm has made 25,000 picks in its lifetime, which the case writes into its journal to

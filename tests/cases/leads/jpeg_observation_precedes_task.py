@@ -1,5 +1,5 @@
 """The first observation for a task must be captured after the tick that delivers the task
-(docs/idle_arms.md, CTL-15, SDK-31).
+(docs/guides/idle_arms.md, CTL-15, SDK-31).
 
 A held arm sets the tensor `target` from its task in the tick that delivers it, and sends a JPEG
 image beside it. The policy compares `target` with the task's payload in each task's first request.

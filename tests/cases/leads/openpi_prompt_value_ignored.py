@@ -1,5 +1,5 @@
 """A task's `prompt` must reach the model or be refused, and an empty one must not drop the
-configured one (docs/policies.md, P8).
+configured one (docs/guides/policies.md, P8).
 
 The configured prompt applies "unless the task's payload has one". The server has no default prompt,
 as most have not. 1. A task with the prompt 4711 must not be picked under the configured prompt. 2.

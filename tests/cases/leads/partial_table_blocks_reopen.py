@@ -1,5 +1,5 @@
 """A replica must reopen if its disk has space to replay the log, after a killed replay too (LED-5,
-docs/storage.md).
+docs/design/storage.md).
 
 The free space of brain 2 exceeds its write-ahead log by 3 MiB. The brain is killed during the
 replay, and leaves an unreferenced table file, which the next open would delete. It must be ready

@@ -1,4 +1,5 @@
-"""An action that is requested and confirmed once has one audit entry (docs/api.md, SEC-11).
+"""An action that is requested and confirmed once has one audit entry (docs/reference/api.md,
+SEC-11).
 
 Brain 3 has no replica, and its messages to the replicas take 600 ms. A backup is recorded once
 through it (200), and a task is then cancelled through the leader. CASE_CONTROL=1 uses 300 ms.

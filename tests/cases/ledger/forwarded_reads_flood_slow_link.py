@@ -1,10 +1,9 @@
 """Reads through another brain must work on a link of the documented bandwidth (OPS-1).
 
-docs/configuration.md: links between brains need at least 2 Mbit/s. The traffic from the replicas to
-a fourth brain is shaped to 3 Mbit/s. One client reads a page of tasks of about 570 kB through that
-brain, 8 times in sequence. A page takes 1.5 s, and the API's timeout is 3 s, so each read must
-succeed.
-Control input: the client waits 5 s between reads.
+docs/reference/configuration.md: links between brains need at least 2 Mbit/s. The traffic from the
+replicas to a fourth brain is shaped to 3 Mbit/s. One client reads a page of tasks of about 570 kB
+through that brain, 8 times in sequence. A page takes 1.5 s, and the API's timeout is 3 s, so each
+read must succeed. Control input: the client waits 5 s between reads.
 """
 
 import base64

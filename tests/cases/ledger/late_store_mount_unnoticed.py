@@ -1,4 +1,5 @@
-"""A replica reopens after a volume is mounted on its directory site-N (docs/storage.md, LED-1).
+"""A replica reopens after a volume is mounted on its directory site-N (docs/design/storage.md,
+LED-1).
 
 Each store has a volume of its own. After a power cut the brains start first, and the intact volumes
 are mounted 3 s later. A brain that exits is restarted, as by its supervisor. The ledger must return

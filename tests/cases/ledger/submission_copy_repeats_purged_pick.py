@@ -1,4 +1,4 @@
-"""A submission that was answered as a duplicate creates no task later (docs/api.md, P3).
+"""A submission that was answered as a duplicate creates no task later (docs/reference/api.md, P3).
 
 A task is picked, and expires (libfaketime advances the clocks beyond retention_days). A client
 sends it once more through brain 3, which has no replica and whose messages to the replicas take

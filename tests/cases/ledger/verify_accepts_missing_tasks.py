@@ -1,4 +1,4 @@
-"""`ledger backup verify` exits with 1 if tasks are missing (docs/ledger_operations.md).
+"""`ledger backup verify` exits with 1 if tasks are missing (docs/operations/ledger_operations.md).
 
 Release 0.3.0 has opened a store whose manifest had lost its last 32 bytes, and dropped a table file
 with 10 submissions and 15 cancellations. This build serves that store, and verifies its backup.

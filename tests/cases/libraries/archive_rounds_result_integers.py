@@ -1,9 +1,9 @@
 """The archive and the CLI's JSON output must keep an outcome's result as the API returns it.
 
-SDK-24, OPS-16, OPS-29; docs/retention.md: each line is "a task as the API returns it". An arm
-reports the 96-bit code of the item's RFID tag as an integer. `ledger archive` then purges the task,
-so the archive is the only copy. A fix may also refuse the result in report_outcome, or keep the
-digits in a string. Control input: a 63-bit integer.
+SDK-24, OPS-16, OPS-29; docs/operations/retention.md: each line is "a task as the API returns it".
+An arm reports the 96-bit code of the item's RFID tag as an integer. `ledger archive` then purges
+the task, so the archive is the only copy. A fix may also refuse the result in report_outcome, or
+keep the digits in a string. Control input: a 63-bit integer.
 """
 
 import subprocess

@@ -1,6 +1,6 @@
 """An upgraded brain must keep the address at which released brains and robots reach it.
 
-docs/upgrades.md: a brain works with robots and brains of 0.4.0 (B4, LED-2). Each brain's
+docs/operations/upgrades.md: a brain works with robots and brains of 0.4.0 (B4, LED-2). Each brain's
 name has two IPv4 addresses. The resolver returns the higher one first, and the site works on it
 with release 0.4.0. The brains are upgraded one at a time, and an arm with the SDK of 0.4.0 then
 restarts. Needs root, for a private hosts file.

@@ -1,4 +1,5 @@
-"""The removal of a dead brain must not stop its site (docs/operations.md, "Remove a brain").
+"""The removal of a dead brain must not stop its site (docs/operations/operations.md, "Remove a
+brain").
 
 Brain 2 is a member, and is dead. `brain list` must show its ledger. If its table is deleted all the
 same, and another brain restarts, the runbook's `declare-lost` must give the site a leader.

@@ -1,4 +1,4 @@
-"""A new site inherits no key of a removed site (docs/operations.md, "Add a site").
+"""A new site inherits no key of a removed site (docs/operations/operations.md, "Add a site").
 
 A token is limited to the site south. South is removed as the guide says, and a new site gets the
 same name. `site add` must name the old token and refuse, and the token must not submit a task to

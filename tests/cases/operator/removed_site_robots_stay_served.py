@@ -1,4 +1,5 @@
-"""After a site's removal (docs/operations.md), its robots must not be served or block a drain.
+"""After a site's removal (docs/operations/operations.md), its robots must not be served or block a
+drain.
 
 The site north is removed as the guide says, while its arm runs. 5 s later no brain may count a
 robot, and `brain drain` must succeed on each brain.

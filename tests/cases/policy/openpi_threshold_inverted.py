@@ -1,4 +1,4 @@
-"""An action above `threshold` must close the gripper, as docs/policies.md says (POL-11).
+"""An action above `threshold` must close the gripper, as docs/guides/policies.md says (POL-11).
 
 The gripper's table has only `threshold = 0.5`. The model answers 0 ("else fully open") during the
 approach, and then 1 ("fully closed above it"). A refusal that names the missing key passes too.

@@ -1,7 +1,8 @@
 """An openpi model's positions for a continuous joint may wrap at +-pi, after any number of turns.
 
-SDK-11, POL-11, and docs/policies.md: "Positions of a continuous joint may wrap." The model turns
-the joint at 1.5 rad/s, which must pass 12 rad. Control input: the same actions without wrapping.
+SDK-11, POL-11, and docs/guides/policies.md: "Positions of a continuous joint may wrap." The model
+turns the joint at 1.5 rad/s, which must pass 12 rad. Control input: the same actions without
+wrapping.
 """
 
 import json

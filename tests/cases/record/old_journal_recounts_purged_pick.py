@@ -2,8 +2,8 @@
 
 An arm's disk image is taken during a pick. The arm goes on picking, the site is restored from a
 backup that holds every pick, and the tasks expire and are purged. The arm then boots from the
-image. docs/retention.md says that a robot's report of a purged task is ignored. The operator
-resolves any doubt truthfully.
+image. docs/operations/retention.md says that a robot's report of a purged task is ignored. The
+operator resolves any doubt truthfully.
 
 Control: the arm boots with its current journal.
 """

@@ -1,5 +1,5 @@
 """An Idempotency-Key keeps a delayed attempt from undoing a later write, also if its repetition
-was refused (docs/api.md "Errors", API-2, API-3).
+was refused (docs/reference/api.md "Errors", API-2, API-3).
 
 A proxy holds the first attempt of a cancellation, which times out. Its repetition, with the same
 key, gets 409 because the task has started. The grasp fails, and a retry of the failed task is

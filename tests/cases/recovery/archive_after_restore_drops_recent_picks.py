@@ -2,9 +2,9 @@
 
 The site has retention_days=2. After the backup, two arms pick one task each, and those are archived
 three days later. A consumer has read them. Each arm then picks three more tasks, and every replica
-is lost. The operator restores the backup, resumes, and runs `ledger archive`, as docs/retention.md
-says. The six picks are seconds old, so the feed must still deliver them.
-Control input: the backup is taken after the first two picks.
+is lost. The operator restores the backup, resumes, and runs `ledger archive`, as
+docs/operations/retention.md says. The six picks are seconds old, so the feed must still deliver
+them. Control input: the backup is taken after the first two picks.
 """
 
 from case_harness import IS_CONTROL, finish_case

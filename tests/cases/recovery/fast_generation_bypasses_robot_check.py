@@ -2,8 +2,9 @@
 (P3, CTL-2).
 
 As return_to_old_history, but brains 0 and 1 lack the records, as with separate secrets directories.
-Brain 2's clock is 10 minutes fast when it is force-recovered. docs/ledger_operations.md says that
-the old ledger then refuses each robot of the later generation. Control input: a correct clock.
+Brain 2's clock is 10 minutes fast when it is force-recovered. docs/operations/ledger_operations.md
+says that the old ledger then refuses each robot of the later generation. Control input: a correct
+clock.
 """
 
 import shutil

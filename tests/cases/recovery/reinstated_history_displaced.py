@@ -2,10 +2,10 @@
 OPS-13).
 
 Brain 2 is force-recovered by mistake, and brains 0 and 1 quarantine their stores. The operator
-returns the site to their history as docs/ledger_operations.md describes: stop all replicas,
-reinstate both stores, start only those brains, `declare-lost`, update `replicas`, and `ledger
-resume`. The site accepts tasks. After a power cut all three machines start. Every accepted task
-must still exist. Control input: brain 2 starts while brains 0 and 1 keep running.
+returns the site to their history as docs/operations/ledger_operations.md describes: stop all
+replicas, reinstate both stores, start only those brains, `declare-lost`, update `replicas`, and
+`ledger resume`. The site accepts tasks. After a power cut all three machines start. Every accepted
+task must still exist. Control input: brain 2 starts while brains 0 and 1 keep running.
 """
 
 import time

@@ -2,10 +2,10 @@
 again (OPS-12, B9, P5).
 
 The nightly job takes a backup and then runs `ledger archive`. Six purged ids are used for new
-tasks, which docs/retention.md allows. Three are picked, and three are queued when every replica is
-lost. The operator restores the newest backup and follows the checklist. The site must count 12
-picks for 12 moved items, or refuse a submission, and must not answer `picked` for a task that never
-ran. Control input: the job takes the backup after the archive.
+tasks, which docs/operations/retention.md allows. Three are picked, and three are queued when every
+replica is lost. The operator restores the newest backup and follows the checklist. The site must
+count 12 picks for 12 moved items, or refuse a submission, and must not answer `picked` for a task
+that never ran. Control input: the job takes the backup after the archive.
 
 Release 0.4.0, which reused ids, runs the site until the last restore.
 """

@@ -1,9 +1,9 @@
 """A crash while the fingers open must not close them at the restart (SDK-17, SDK-25).
 
 The gripper declares NONE. Its driver cannot read the drive's command, so it passes 0 in a boot's
-first tick, as docs/picks.md instructs, and its last command afterwards. The controller gets SIGKILL
-while the fingers open after a placement, during one of the journal's periodic writes. No write
-fails. Needs root, for a private /dev/shm in which the case observes the writes.
+first tick, as docs/guides/picks.md instructs, and its last command afterwards. The controller gets
+SIGKILL while the fingers open after a placement, during one of the journal's periodic writes. No
+write fails. Needs root, for a private /dev/shm in which the case observes the writes.
 
 Control input: SIGKILL arrives between two writes.
 """

@@ -1,8 +1,8 @@
 """A camera that fails with empty frames must stop the arm, with capture times too (SDK-13).
 
 "stamped": the camera streams for 1 s and then returns b"". The loop gives each read the time at
-which it returned, as docs/robot_integration.md recommends. "reconnected": the camera has no capture
-times, is absent from one observation, and then returns b"". Control: the bad frame is None.
+which it returned, as docs/guides/robot_integration.md recommends. "reconnected": the camera has no
+capture times, is absent from one observation, and then returns b"". Control: the bad frame is None.
 """
 
 import numpy as np

@@ -1,4 +1,5 @@
-"""A gripper whose sensor shows it empty must let the other one grasp (docs/picks.md, SDK-20).
+"""A gripper whose sensor shows it empty must let the other one grasp (docs/guides/picks.md,
+SDK-20).
 
 Both grippers declare a holding signal. Under the permit the policy parks the unused left gripper at
 20 mm, on nothing, and its signal stays false. 3 s later the policy closes the right one on an item.

@@ -1,4 +1,5 @@
-"""Until the outcome, a gripper keeps a moved item while the chunk closes another (docs/picks.md).
+"""Until the outcome, a gripper keeps a moved item while the chunk closes another
+(docs/guides/picks.md).
 
 A robot has two grippers and grippers_share_item=True. The left one takes a 40 mm item, and the arm
 moves. The runtime restarts, so the state is kInterrupted. The policy then closes the right gripper,

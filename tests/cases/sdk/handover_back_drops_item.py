@@ -1,4 +1,4 @@
-"""A handover whose closing is refused must not drop a moved item (docs/picks.md, CTL-4).
+"""A handover whose closing is refused must not drop a moved item (docs/guides/picks.md, CTL-4).
 
 A robot has two grippers and grippers_share_item=True. The left one takes a 40 mm item, and the arm
 carries it by 0.5 rad. The policy hands it to the right gripper, which spends the permit, and then

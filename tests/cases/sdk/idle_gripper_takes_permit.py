@@ -1,4 +1,4 @@
-"""The permit must go to the gripper with the longest planned closing (docs/picks.md).
+"""The permit must go to the gripper with the longest planned closing (docs/guides/picks.md).
 
 A robot has two grippers with the default rules, both open at 80 mm. The policy does not use the
 first one, and plans 74 mm for it throughout. It closes the second one fully on a 40 mm item, in

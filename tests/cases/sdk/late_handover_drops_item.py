@@ -1,4 +1,4 @@
-"""A handover whose closing is refused must not drop the item (docs/picks.md, CTL-4).
+"""A handover whose closing is refused must not drop the item (docs/guides/picks.md, CTL-4).
 
 A robot has two grippers and grippers_share_item=True, as the manual advises for a handover. The
 left one takes a 40 mm item, and the arm carries it until the default permit of 5 s has expired.

@@ -1,4 +1,5 @@
-"""A gripper keeps a moved item while the chunk closes another gripper by over 10% (docs/picks.md).
+"""A gripper keeps a moved item while the chunk closes another gripper by over 10%
+(docs/guides/picks.md).
 
 A robot has two grippers with the default options. The left one takes a 40 mm item, and the arm
 moves. The policy then hands the item over: it closes the right gripper fully, which the runtime

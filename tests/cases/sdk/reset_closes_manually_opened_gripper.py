@@ -1,9 +1,9 @@
 """reset_motion must not close fingers that an operator has opened fully (SDK-17).
 
 The gripper declares WIDTH. The policy narrows it from 80 to 46 mm before the permit, as
-docs/picks.md allows, and grasps a 40 mm item. The loop stops until the permit has expired, and an
-operator opens the fingers to 80 mm and removes the item. The controller calls reset_motion. The
-policy's goal is 80 mm from then on.
+docs/guides/picks.md allows, and grasps a 40 mm item. The loop stops until the permit has expired,
+and an operator opens the fingers to 80 mm and removes the item. The controller calls reset_motion.
+The policy's goal is 80 mm from then on.
 
 Control input: the policy does not narrow the fingers before the permit.
 """

@@ -1,8 +1,9 @@
 """A reset must not close fingers that are back at the width from which they closed (SDK-17).
 
-docs/picks.md, "Resets and restarts". The gripper has an exact WIDTH sensor. After the permit, the
-policy narrows the fingers from 80 to 60 mm, approaches, and closes them onto a 30 mm item. During
-a stop an operator opens them to 70 mm and removes the item. The controller calls reset_motion.
+docs/guides/picks.md, "Resets and restarts". The gripper has an exact WIDTH sensor. After the
+permit, the policy narrows the fingers from 80 to 60 mm, approaches, and closes them onto a 30 mm
+item. During a stop an operator opens them to 70 mm and removes the item. The controller calls
+reset_motion.
 
 Control: the permit is requested after the narrowing.
 """

@@ -1,8 +1,9 @@
 """A restart must not open fingers whose holding signal is true (SDK-18, SDK-3).
 
-The gripper declares HOLDING_SIGNAL with resolution=0, or NONE. As docs/picks.md instructs, its
-driver passes the drive's current command as the width, which is 0 on a held item. Journal writes
-fail from the permit until the restart (RLIMIT_FSIZE), so the journal has the attempt but no grip.
+The gripper declares HOLDING_SIGNAL with resolution=0, or NONE. As docs/guides/picks.md instructs,
+its driver passes the drive's current command as the width, which is 0 on a held item. Journal
+writes fail from the permit until the restart (RLIMIT_FSIZE), so the journal has the attempt but no
+grip.
 
 Control input: the same write failure, with a closing command of 1 mm instead of 0.
 """

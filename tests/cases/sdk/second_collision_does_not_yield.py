@@ -1,8 +1,8 @@
 """After a following error the command must move to the measured state (SDK-8).
 
-docs/robot_integration.md, kFollowingError. The arm meets an obstacle at 1.0 rad, which is removed.
-It then completes four free motions. A second obstacle, at 0.85 rad, blocks it for 3 s. The encoder
-is exact, and the arm does not sag.
+docs/guides/robot_integration.md, kFollowingError. The arm meets an obstacle at 1.0 rad, which is
+removed. It then completes four free motions. A second obstacle, at 0.85 rad, blocks it for 3 s. The
+encoder is exact, and the arm does not sag.
 
 Control input: the first obstacle is absent.
 """

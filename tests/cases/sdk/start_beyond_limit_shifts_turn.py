@@ -1,8 +1,8 @@
 """A continuous joint that starts just outside its range must not be shifted by a turn (SDK-3).
 
 The range is 0 to 7 rad, and the encoder wraps at pi. The joint starts at -0.02 rad, which is
-"within the turn that its encoder reports" (docs/robot_integration.md). The policy's goal is 3 rad.
-The drive takes the shortest path to each command.
+"within the turn that its encoder reports" (docs/guides/robot_integration.md). The policy's goal is
+3 rad. The drive takes the shortest path to each command.
 
 Control input: the joint starts at -0.005 rad.
 """

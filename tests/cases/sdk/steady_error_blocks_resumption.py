@@ -1,7 +1,7 @@
 """After a blockage has ended, motion must resume with the next chunk (SDK-8).
 
-docs/robot_integration.md, kFollowingError. The shoulder is blocked for 1 s. The elbow carries a
-load, and stays 0.02 rad below its command, which is a fifth of its following-error limit.
+docs/guides/robot_integration.md, kFollowingError. The shoulder is blocked for 1 s. The elbow
+carries a load, and stays 0.02 rad below its command, which is a fifth of its following-error limit.
 
 Control input: the elbow has no steady error.
 """

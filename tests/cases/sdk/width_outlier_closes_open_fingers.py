@@ -1,8 +1,9 @@
 """A restart must not close fingers that are back at the width from which they closed (SDK-17).
 
-docs/picks.md, "Resets and restarts". The fingers close from 80 mm onto a 40 mm item. The controller
-stops, an operator opens the fingers fully and removes the item, and the controller starts again.
-The WIDTH sensor declares a resolution of 1 mm. One sample before the grasp read 80.9 mm.
+docs/guides/picks.md, "Resets and restarts". The fingers close from 80 mm onto a 40 mm item. The
+controller stops, an operator opens the fingers fully and removes the item, and the controller
+starts again. The WIDTH sensor declares a resolution of 1 mm. One sample before the grasp read 80.9
+mm.
 
 Control: that sample is exact.
 """

@@ -108,7 +108,7 @@ class PermitFuzzRun {
 
   [[nodiscard]] bool has_declared_sensor() const { return sensor_.latency > 0ns; }
 
-  // A declared width sensor must show the item: see docs/picks.md.
+  // A declared width sensor must show the item: see docs/guides/picks.md.
   [[nodiscard]] double get_min_visible_error() const {
     return sensor_.type == GripSensorType::kWidth ? 2 * sensor_.resolution : 0;
   }

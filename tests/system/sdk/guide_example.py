@@ -13,7 +13,7 @@ from local_cluster import BINARY_DIRECTORY, SOURCE_DIRECTORY, choose_base_port
 def run_guide_example(page_name: str, example_directory: str, directory: Path) -> str:
     """Returns the output of the page's first example, which runs on free ports, and with
     `directory` in place of `example_directory`."""
-    page = (SOURCE_DIRECTORY / "docs" / page_name).read_text()
+    page = (SOURCE_DIRECTORY / "docs/guides" / page_name).read_text()
     script = re.findall(r"(?s)```sh\n(.*?)```", page)[0]
     base_port = choose_base_port()
     script = re.sub(r"\b740([01])\b", lambda match: str(base_port + int(match[1])), script)

@@ -1,4 +1,4 @@
-"""The examples of docs/stuck_arms.md, on a toy arm."""
+"""The examples of docs/guides/stuck_arms.md, on a toy arm."""
 
 import math
 import shlex

@@ -1,4 +1,4 @@
-"""The two-stage example of docs/worker_caches.md, on real brains."""
+"""The two-stage example of docs/guides/worker_caches.md, on real brains."""
 
 import json
 import re
@@ -16,7 +16,7 @@ from toy_arm import ToyArm
 def test_two_stage_model_picks_through_a_failover(
         create_cluster: Callable[..., LocalCluster], weights_path: Path) -> None:  # noqa: F811
     cluster = create_cluster()
-    guide = (SOURCE_DIRECTORY / "docs/worker_caches.md").read_text()
+    guide = (SOURCE_DIRECTORY / "docs/guides/worker_caches.md").read_text()
     cache_table = re.findall(r"```toml\n(.*?)```", guide, re.DOTALL)[0]
     command = ["/usr/bin/python3", "-B", str(LEARNED_POLICY_DIRECTORY / "two_stage_policy.py"),
                str(weights_path)]

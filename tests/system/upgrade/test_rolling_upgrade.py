@@ -83,7 +83,8 @@ def restart_brain(cluster: LocalCluster, brain_id: int, binary_directory: Path) 
 
 
 def change_build(cluster: LocalCluster, brain_id: int, binary_directory: Path) -> None:
-    """Follows docs/upgrades.md, and checks that the arms work and every brain has the feed."""
+    """Follows docs/operations/upgrades.md, and checks that the arms work and every brain has the
+    feed."""
     earlier_picks = read_picks(cluster, brain_id)
     restart_brain(cluster, brain_id, binary_directory)
     cluster.wait_until_ready()
