@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Runs scenarios, or takes recorded runs, and checks them independently; see tests/audit/README.md."""
+"""Runs scenarios, or takes recorded runs, and checks them independently; see README.md."""
 
 import argparse
 import json
