@@ -43,3 +43,14 @@ Announced rates showed 10 Hz while no arm was served, so the status now has chun
 window of 3 s reaches 0, which a moving average would not. One arm on a 150 ms worker had a load of 1.5; demand now stops
 at the rate that the policy allows one arm. The load in replies to robots, and the mean load of placement, keep the
 nominal rate, so that arms still leave a slowed brain.
+
+## The physics arm
+
+`benchmarks/physics_arm/measure_idle.py`: 30 s between two picks, with a 75 ms policy, a 20 ms round trip and 1% loss each way.
+
+| [`[policy] idle`](../../docs/guides/idle_arms.md) | Model calls, each with two frames | Held chunks | Uplink kB | Fallback | Next pick, s |
+|---|---|---|---|---|---|
+| `"run"` | 245 | 0 | 4,910 | 0.0% | 6.61 |
+| `"hold"` | 0 | 72 | 22 | 0.0% | 6.78 |
+
+The calls exclude those with which a brain without requests tests its workers, one every 0.3 to 1 s.

@@ -63,3 +63,48 @@ cores:
 
 The ledger needs about 40,000 operations a second and puts many in one entry, so the core was not
 optimized. In the simulation's profile over a third of the time is allocation.
+
+## Timing rules and limits of 0.5.0
+
+- Everything proposed between two drains shares one write and one message per follower. The leader
+  sends while its own write syncs, so a commit takes one round trip and one sync.
+- Appends are pipelined: at most 256 KiB a message and 4 MiB in flight per follower.
+- Each periodic heartbeat also repeats up to 4 KiB of unacknowledged entries, so a lost append or
+  acknowledgement costs one heartbeat. A follower that is silent for 40 ms gets one every 10 ms, until
+  it answers or times out.
+- A follower acknowledges, and advances its commit index over, only the prefix that it has checked
+  against the current leader.
+- Committed entries are delivered 4 KiB at a time, or a quarter of the backlog up to 1 MiB, so
+  that the caller sends answers and reads input in between.
+- A member applies only entries that its own disk holds. A leader whose disk stays behind the
+  commit index for 400 ms hands over. So does one whose syncs and stalls, in three of five seconds,
+  take 60 ms more than three times those of a follower in the home zone.
+- Memory holds 4 MiB of applied entries. A leader refuses proposals at 64 MiB of unapplied ones.
+- Reads are linearizable and use no clock: a batch of reads waits for one heartbeat round.
+- A follower that needs compacted entries pulls a snapshot. The leader suspends compaction for a
+  follower that still answers, up to 20 million entries, so that one transfer is enough.
+
+The leader sends a heartbeat every 30 ms. A follower starts a pre-vote after 1 to 1.5 election
+timeouts of silence, and a member that has heard the leader recently refuses it. A leader that no
+majority answers for a timeout plus 150 ms steps down and starts a pre-vote.
+
+| Signal | Effect |
+|---|---|
+| The longest recent gap between heartbeats, or stall of this process | The timeout is twice that, between 150 ms and 1 s. One gap raises it to at most 300 ms or by half, so only recurring stalls reach 1 s. The measurement halves every 10 s. A gap above 1 s is a fault, and is ignored |
+| A candidate's log is older than this member's | This member campaigns within 60 ms, if it has no leader |
+| This process did not run | That time does not count toward the timeout |
+| Round trips and sync times, up to 125 ms each | Widen the random spread, and the time that an election may take |
+| Elections that ended without a leader | Each doubles the wait of its candidate and of its voters, up to 4.8 s |
+| The votes took over 150 ms | The winner waits that much longer for its first replies |
+| The leader's connection closes, or the leader restarts or asks for a pre-vote | Followers campaign after 5 ms, 10 ms apart in id order |
+
+Median time from a leader's crash to its successor's first commit, in the core's simulation (virtual
+time, 41 seeds, syncs of 0.5 to 1 ms). `raft_test --gtest_filter='ElectionTest.Replaces*' --gtest_output=json`
+writes the medians to `test_detail.json`.
+
+| Crash | Members | One-way delay | Pause |
+|---|---|---|---|
+| Silent | 3 | under 0.5 ms | 161 ms |
+| Silent | 5 | under 0.5 ms | 154 ms |
+| Connections close | 5 | under 0.5 ms | 9 ms |
+| Connections close | 5 | 31 ms | 225 ms |

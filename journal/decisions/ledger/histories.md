@@ -88,3 +88,55 @@ lock, and copying a directory over another cannot remove a record.
 If no disk was rolled back, any majority holds every commit. `declare-lost` supplies that fact for one
 recovery. It is not stored, because a stored flag would vouch for later rollbacks too. The command then
 removes the lost members, so the next restart needs no operator.
+
+## The complete rules of 0.5.0
+
+`force_recovery` is for a group whose missing members will never return. The member collects answers
+for at least 1 s, until a second whose number no other member would choose. It copies the most advanced
+log among them, and becomes the only voter. Entries that only the missing members held are lost. If the
+normal rule is met meanwhile, or a leader of this or a later generation answers, nothing is forced. After a
+pause of its process, the member collects the answers again. Of two connected members that both have the order,
+one drops it. Restored members that hold the same backup take the highest of their generations, and then recover
+as usual. From then on, a member does not follow a later restore, because the others may have committed without it.
+
+Of two histories, the later is the one that started a generation last. A reinstatement starts one without new terms, so
+messages also carry the state's generation. A member never counts a message from another history. Whatever the two
+ledger versions are, it yields in these cases:
+
+| The member | The sender |
+|---|---|
+| Is in another generation | Has a leader, and precedence. The later generation has it, unless the earlier one's quorum has run since before the later one was created, or since 10 s before the later one's quorum started |
+| Has had no leader for 2 s | Has a leader, in a later generation |
+| Holds a backup that has never had a leader | Has a leader, or completes a majority of voters with logs of other generations |
+| Is recovering | Completes a majority of the voters, or of the configured replicas, in later generations |
+| Is a voter of a configuration | Has a later configuration, in which those voters are a minority. The member keeps its term and vote |
+
+In the last case, the member sets its log aside and rejoins empty. In the others it does so only with a proof that needs no wall clock:
+
+- its log has never had a leader in its generation; or
+- its log ends at or before the **origin** of the sender's generation, the last entry that this took from the member's; or
+- the sender's quorum has run since before the member's generation was created, and the member's has run since then; or
+- the sender's configuration lists the member, which only a quorum that kept running or an operator can have caused.
+
+Otherwise it keeps its log and is **suspended**: it recovers, and completes no round for 2 s after each such contact. Later it only
+joins a running quorum, until `ledger choose` or a restart. So clocks decide which history pauses, never which one survives.
+
+An empty log is not set aside for a majority without a leader: the member joins that generation. While a member with a log
+of it answers, only a leader makes it return to the one that it left.
+
+Another generation counts only through answers to the member's current incarnation, and has a leader
+only if that leader answers itself, after a majority has answered it since it met the member's generation. Neither a
+delayed message nor a paused leader of a stopped generation therefore changes anything. After a pause of 0.5 s,
+a leader also commits nothing until a majority has answered again. Messages carry the quorum's age by monotonic
+clocks, which decides precedence if the wall clocks contradict it by more than 2 s.
+
+A leader, or a member that has had none for 2 s, announces itself to the configured replicas and to all
+former members every 250 ms, so two histories meet even if they have no member in common.
+
+Outside its store, each member records the generations that its history starts. It also records each generation of another
+history that it has outlasted: it kept a leader for 1.75 s after it saw that record, or has since joined a running quorum
+or been removed by its leader, or a message has shown that the generation began while its own quorum ran.
+
+A group that restarts, or has had no leader for 2 s, elects none while any member that answers has the record of a later
+generation that it has not outlasted. A restore, a forced recovery, a reinstatement and a choice are exempt, because they start a hold.
+A member that cannot read its records only joins a running quorum. Records never stop a quorum that runs.

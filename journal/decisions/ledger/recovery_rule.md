@@ -64,3 +64,49 @@ Restarting interchangeable members in id order cut the states by 1.5 to 3.4 time
 
 The failure above needs five members and three restarts, which was out of reach. It has its own model,
 without terms, in which only one member's recovery is split into steps.
+
+## The complete rule of 0.5.0
+
+1. It takes a new **incarnation** number. Every message carries the sender's highest known
+   incarnation of each member. A receiver drops messages from superseded incarnations, and forgets
+   their votes and acknowledgements. A member that learns of a higher number for itself, from an
+   earlier start or a second copy, recovers again.
+2. It asks all members, with a fresh nonce. Each syncs the new incarnation, and then answers with its
+   term, its last log position and its configuration. The round starts again if any member's
+   incarnation changes, so that all answers describe one instant.
+3. The round is complete when, in the configuration of the most advanced log heard, either **a
+   majority of the voters has answered and is not recovering**, or **all voters have answered** and
+   at most half of them have empty disks. In the second case these voters may have been replaced,
+   so no later membership record may exist, and most of the configured `replicas` must have
+   answered or be former voters in that log. The records must allow the history, and the
+   member first asks every configured brain for a later one, for at most 0.5 s after its start. No brain may
+   have known a leader in a later term of the same generation, or a commit that every log lacks.
+4. It takes the highest term heard, and never votes in that term.
+5. It catches up until its synced log is as advanced as the most advanced one heard. The entries
+   come from the leader or, if there is none, from the member with that log.
+
+A message can outlive a restart of either side. Any message may raise a term or an incarnation, and show
+a later configuration, because those never become false. Everything else counts only if it provably
+follows this start:
+
+| Input | Proof |
+|---|---|
+| A recovery answer | The round's nonce |
+| A vote, an acknowledgement, copied entries, a removal notice, an order to campaign, a quorum's start time | The message names the receiver's current incarnation |
+| Another generation, to join or to yield to | An answer to the current incarnation. |
+| An operator's bootstrap, `declare-lost` or `force-recover` | The request names the start of the brain whose status justified it |
+
+A bootstrapped disk is treated as the oldest possible disk. A new group elects its first leader once
+all its members run, and a second bootstrap of a minority loses nothing. An empty disk never
+bootstraps. A corrupt disk is set aside and treated as empty.
+
+## Bounds of the models
+
+| Model | Bounds | Rules whose removal is caught |
+|---|---|---|
+| `recovery.pml` | 3 members with 2 terms and 2 restarts, or 3 terms and 1 restart; 5 members with 1 term and 1 restart. `--deep` adds a restart to each | Recovery itself; its quorum; no vote in the term heard; the most advanced log rather than a leader's; the incarnation vector |
+| `recovery.pml`, elections | 5 members with 2 terms and 1 restart: any candidates and no entry, or one candidate and one entry | The discarding of a restarted member's vote |
+| `recovery.pml`, one message in flight across restarts | A vote: 3 members, 2 terms, 2 restarts. An append: the same with 1 restart. A recovery answer: the same with 1 term. An acknowledgement: 5 members, 1 term, 1 restart. `--deep` gives each the first bounds | The nonce; the dropping of a superseded incarnation's message |
+| `recovery_membership.pml` | Growth from 1 voter to 3, any number of restarts of the first from any older disk, delayed and repeated messages, no terms | Only an answer makes a replica known; the nonce; the membership record; the last entry of a change |
+| `recovery_round.pml` | 5 members, any number of restarts, no terms | The restart of a round |
+| `lease_handover.pml` | 2 brains, 5 epochs, 2 boots with 2 requests each | The fence; the sequence check; commit before grant; the boot's compare-and-swap; its nonce; the boot count in a grant |

@@ -144,3 +144,65 @@ generation, the report raises `picked_twice` once. No stored format changed, and
 - A snapshot transfer starts again if either side restarts.
 - `restore` cannot know the generations that were used after its backup; the operator passes
   `--generation`.
+
+## Writes, reopening and routing in 0.5.0
+
+A brain or offline command locks the data directory, and reaches it and each database through
+their descriptors in `/proc/self/fd`. If the path comes to name another directory or none, as when
+a volume is mounted late, the brain logs `data_directory_replaced`, drains, and exits with status 1.
+Its next start uses the directory that is then at the path. If only `site-N/` is replaced, the
+replica's next sync fails, and it reopens; if it has no sync within 2 s, the brain exits likewise.
+A database deletes only files that it has created, or
+that were there when it was checked.
+
+1. The ledger thread copies commands to the store's `WriteBuffer`. While a sync runs, it first
+   collects them for up to 2 ms.
+2. The replica's sync thread inserts the buffer into RocksDB, writes the log file and calls
+   `fdatasync`. Commands that arrive meanwhile share the next sync. The leader syncs while its
+   followers do. The file has up to 512 KiB of zeros after its data, so most syncs change no metadata.
+3. Only then does the replica acknowledge the entries.
+4. A committed entry is applied, and its changes are written in one batch with the key `a`. That
+   batch needs no sync: after a crash, the entry is applied again from the log.
+
+Under load, a helper thread looks up a command's new task ids while the command is replicated, and
+inserts large batches of changes. A command below 1 KiB, or a batch of under 16 changes, does not
+wake it. A read of a key that is still in the buffer inserts the buffer first.
+
+A replica that needs compacted entries pulls the state from another, in chunks of 256 KiB. It asks
+for one at a time, or for four if an answer takes 10 ms or more. The source
+reads from a RocksDB snapshot, so it copies nothing and keeps working. The receiver writes to the next
+state slot, and one batch then switches the slot and erases the old state and the log. A crash before
+that batch leaves the old state, and the transfer starts again. The receiver needs disk space for both
+states.
+
+| Failure | The replica |
+|---|---|
+| A system call fails, during an open too, or the disk is full | Stops at once, and reopens its database after 100 ms, or a twentieth of the time for which it has been failing, up to 1 s. That succeeds once there is space to replay its write-ahead log. Reopening counts as a restart |
+| A sync does not return | Acknowledges nothing, and is not healthy after 3 s. The API keeps answering. After 2 MiB of further writes, it pauses its proposals and snapshot transfer until the disk has caught up |
+| A write-ahead log is deleted, moved or truncated while in use | Fails its next sync, writes the log's batches from memory to a table file, and reopens. An orderly stop saves them too |
+| A checksum mismatch, a missing file, or files that do not fit together | Moves the database aside, and restarts empty |
+| A torn or damaged write-ahead log, or a gap in it | Keeps the batches before the damage, as an old disk |
+| A newer version, or another site id or group id | Stays stopped and says why; the files are kept |
+
+Before any file changes, each open and `ledger reinstate` check that `CURRENT` names the newest
+manifest, that this manifest lacks no flushed table file, and that the oldest write-ahead log exists
+and continues the last write in the table files. Damage inside a log, or the loss of a log after the
+oldest, looks like a power loss, and leaves an old disk.
+
+`RepeatedPowerLossTest` in `storage_test` checks the real store against power losses. It records
+each `fsync` and `fdatasync`, drops a random part of everything else, and reopens the result.
+`StoreFilesTest` removes, cuts, zeroes, flips a bit in, and rolls back each file of a store.
+
+Any brain accepts a request and forwards it to the site's leader.
+
+| Event | The forwarding brain |
+|---|---|
+| It knows no leader, or the leader's connection closes | Asks the site's replicas. The one that wins the election answers at once |
+| The leader is silent for 80 ms while requests wait | Asks it, and after 40 ms more asks all replicas |
+| The leader changes | Sends every pending request again |
+| The call of a robot that needs a grant has no answer after 30 ms | Sends it again, up to four times, and for at most 125 calls a second per site |
+| A request has no answer after 0.5 s | Sends it again, with backoff |
+| 65,536 requests or 256 MiB are pending | Refuses further ones; the API answers 429 |
+
+A brain starts a replica for each site that lists it, for each database in its data directory, and
+when a site's leader contacts it after a membership change. An empty replica never creates a ledger.

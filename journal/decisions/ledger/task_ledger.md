@@ -53,3 +53,19 @@ records of at most 80 bytes together, for a 16-byte id (`HistoryTest.PickLeavesT
 A heap of per-robot timers would be touched by every sync. One sweep a second does the timeouts and
 the counts by mode instead, so a status request reads a finished summary. A sweep that is late
 restarts the timeouts: the silence was the leader's own.
+
+## Robots' calls in 0.5.0
+
+A robot boots by a compare-and-swap on its boot count, which is idempotent per nonce. It then sends
+its whole state in a sync, about once a second and after each change. The leader compares that with
+the committed state, and proposes the difference. The proposal waits up to 30 ms for the next heartbeat or
+command, unless it changes a lease. A sync that changes nothing costs no log entry and
+no message to another replica.
+
+| Hazard | Rule |
+|---|---|
+| A replayed or reordered sync | It takes effect only if it echoes the leader's term and has a higher `sync_id` than all that this leader has seen. Outcomes are exempt: they are idempotent, and count from any boot |
+| A deposed leader | The robot ignores a reply with a lower term. Acknowledging an outcome and fencing a boot cannot be undone, so they need a commit or a quorum check |
+| Two calls of one robot | The second waits for the first one's commit |
+| A complaint about a replaced grant | Complaints count only while the robot reports the newest grants |
+| Retries of many robots | Each brain has a window of calls in progress, and keeps one waiting call for each robot |

@@ -72,4 +72,27 @@ That controller carried far fewer arms than the envelope (`measure_cell.py capac
 | Envelope, staggered | 588 | 429 | 293 | 166 | 81 |
 
 Staggering gains 2 to 21% in arms, more with larger frames. Staggering whole batches instead of single arms keeps
-[nearly all of that gain](../../../docs/reference/wifi.md#capacity), so full batches and a staggered cell do not conflict.
+[nearly all of that gain](#method-of-measure_cellpy-and-staggering), so full batches and a staggered cell do not conflict.
+
+## Method of `measure_cell.py`, and staggering
+
+All bisect to within 3% on three seeds, and take `--use-rts` and `--spatial-streams`. About a quarter of the arms work.
+
+`capacity` finds the most arms with which fleetbrain keeps its promises, 90% of the working arms' rate, and at most 1,000 ppm
+of avoidable fallback. Its **envelope** is the most arms that a fixed load allows: idle arms at 2.5 Hz, syncs inside requests,
+no loss, probes or resends, and 99.5% of the replies timely for 30 s. A **timely** reply arrives within 200 ms, of which the
+brain takes 80.
+
+`codecs` does the same for JPEG and simulated video, with 70% of the arms working and the others held. The envelope of
+video has frames of a quarter of the size.
+
+`staggering` offers that load with 300 arms, and varies when they send, with an error of ±1 ms. Their 8 brains wait
+up to 5 ms to fill a batch of 4.
+
+| Request times | Largest frame at 10 Hz | Mean batch | Largest frame at 5 Hz | Mean batch |
+|---|---|---|---|---|
+| Random | 10.2-10.7 kB | 1.8 | 18.0-20.4 kB | 1.5 |
+| Staggered by arm | 11.6-11.8 kB | 1.8 | 20.9 kB | 2.4 |
+| Staggered by batch | 11.3 kB | 3.8 | 20.9 kB | 3.7 |
+
+With RTS/CTS, all three carry 9.6 kB at 10 Hz and 20.9 kB at 5 Hz.

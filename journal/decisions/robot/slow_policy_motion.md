@@ -37,3 +37,30 @@ every chunk, so that lag would grow without bound.
   stopped after four picks. That run was not diagnosed; the benchmark assumes that tasks run in their order.
 - The inspected traces had at most 6 ms of trimming, because the inference time is constant. Trimming by 50 ms and jerk
   limits are not measured.
+
+## The last runs before 0.5.0
+
+Six picks each. The table has the peak command, and the measured peaks over 20 ms.
+
+| Adapter | ms | Workers | Picks/h | Local | Ratio | Extra reversals | Commanded rad/s | Joint rad/s | Tool m/s | Fallback |
+|---|---|---|---|---|---|---|---|---|---|---|
+| python | 75 | 1 | 555 | 579 | 96% | 0 | 0.861 | 0.89 | 0.39 | 0.0% |
+| python | 75 | 4 | 549 | 579 | 95% | 2 | 0.849 | 0.90 | 0.40 | 0.0% |
+| python | 150 | 1 | 525 | 565 | 93% | 4 | 0.812 | 0.88 | 0.39 | 0.0% |
+| python | 150 | 4 | 539 | 565 | 95% | 2 | 0.802 | 0.91 | 0.39 | 0.0% |
+| python | 250 | 1 | 507 | 537 | 94% | 4 | 0.808 | 0.88 | 0.40 | 0.4% |
+| python | 250 | 4 | 516 | 537 | 96% | 4 | 0.802 | 0.90 | 0.40 | 0.0% |
+| python | 300 | 1 | 485 | 529 | 92% | 0 | 0.823 | 0.87 | 0.40 | 3.1% |
+| python | 300 | 4 | 498 | 529 | 94% | 0 | 0.803 | 0.87 | 0.38 | 1.6% |
+| openpi | 75 | 1 | 572 | 637 | 90% | 0 | 0.808 | 0.89 | 0.40 | 0.0% |
+| openpi | 75 | 4 | 574 | 637 | 90% | 2 | 0.819 | 0.88 | 0.39 | 0.0% |
+| openpi | 150 | 1 | 535 | 615 | 87% | 4 | 0.902 | 0.88 | 0.39 | 0.0% |
+| openpi | 150 | 4 | 559 | 615 | 91% | 4 | 0.810 | 0.89 | 0.39 | 0.0% |
+| openpi | 250 | 1 | 523 | 588 | 89% | 4 | 0.803 | 0.89 | 0.41 | 0.0% |
+| openpi | 250 | 4 | 530 | 588 | 90% | 4 | 0.810 | 0.87 | 0.40 | 0.9% |
+| openpi | 300 | 1 | 508 | 571 | 89% | 6 | 0.934 | 0.91 | 0.39 | 3.4% |
+| openpi | 300 | 4 | 517 | 571 | 90% | 8 | 0.831 | 0.88 | 0.40 | 2.3% |
+
+Each row is the latest run on a shared 32-core host with a load of 65 to 110, which delays ticks and frames. Every row
+passes the speed check, but most still have extra reversals, and openpi at 75 ms on one worker reaches 89.8%. Earlier runs at
+150 and 250 ms on that host reached only 39 to 76%, and one stopped after four picks.

@@ -142,3 +142,31 @@ Still open:
 | 400160224 | One task is unfinished |
 | 400177046, 400210298 | Reported under P4: an arm never finishes its task after the same refusal as in 400146228 |
 | 400193190 | A replica is still a candidate, and a backup has not ended, 120 s after the faults |
+
+## What a seed draws in 0.5.0
+
+A seed draws 1 to 8 brains, 1 to 5 replicas, one or two sites, up to 8 robots, and up to 30 faults
+within 5 to 12 s. Half of the faults fire within 300 ms of the start or end of another one. Half of the
+seeds draw a rate of 1 to 30 Hz, a horizon of 350 ms to 2 s and a turnaround of up to 650 ms. In 30%, idle arms
+hold, and waves of tasks make all arms active within a second. Each seed
+enables a random subset of these:
+
+| Area | Faults |
+|---|---|
+| Robot packets | Loss, duplication, delay, outages, limited airtime, policers, small MTUs, contention, fragmentation; replays up to 8 s after the link's delay, also to other receivers and from other addresses; altered, truncated, extended and reflected packets |
+| Brain messages | Loss, duplication, reordering, delays of up to 3 s, one-way partitions, kills with and without a TCP reset |
+| Zones, in 12% of the seeds | Further zones, listed, ephemeral or autoscaled; WAN outages, delay, loss, limited rates and packet sizes; preemptions, joins and load changes |
+| Processes | Pauses of brains and robots, series of short stalls of either, zombies, kills, drains, slow policies, two running copies of one brain or robot |
+| Clocks | Wall-clock steps of up to a year, drift of up to 2,000 ppm, a new monotonic origin at each boot |
+| Ledger disks | Power loss; slow, full, corrupt, stale and empty disks; compaction after as few as 2 entries |
+| Policy | A robot's input that is refused, gives NaN, raises, is slow, or crashes or hangs the worker |
+| Decoding, in up to 20% of the seeds | Decoders that take 1 to 40 ms a request, memory for only one batch, corrupt images |
+| Video, in 20% of the seeds | Frames that refer to earlier ones, and brains with memory for few pictures or none |
+| Tasks | Zone labels, retries of failed tasks, a consumer of the event feed |
+| Robot disks | Torn and failed writes; corrupt, stale and empty journals |
+| Operator, in 60% of the seeds | Membership changes, backups, repeated restores, a restore of one replica, forced recoveries, reloads with other permit durations, requeues, key revocations |
+| Takeover, in up to 30% of the seeds | Operators who steer at random, fall silent or replace each other, and reboots meanwhile |
+| Retention, in 7.5% of the seeds, which last longer | Days that pass, archives, submissions of purged ids, reinstatements, and further restores and forced recoveries, with arms that report late |
+
+A fault keeps the disk if losing it would leave half of a site's replicas with lost disks that have not
+caught up, because P3 promises nothing beyond that. A second copy of a brain counts as a lost disk.

@@ -113,3 +113,33 @@ A repeat on a guest that lost 1,094 CPU-seconds had 4,895 violations, of which o
 see what such starvation breaks, the same scenario ran on 4 cores (99.9% late ticks). It had 4,500 violations for its 4,500
 robots, and all 1,000 that the report lists are of P4. The final read of three sites failed there, so P3 and P5 were
 checked only in part.
+
+## Processes and fault mechanisms in 0.5.0
+
+| Part | Job |
+|---|---|
+| Director | A thread of `fleetsim run`. It starts the phases, plays the warehouse system over HTTP, and resolves each fault's target |
+| Machine agent | The main thread. It owns the machine's processes and applies the faults to them |
+| Brain | `fleetbrain brain`, with its own ports and data directory. An ephemeral or further brain runs with `--join`, and has no data directory |
+| Robot host | Up to 400 arms of one site on one thread, each with its own key, runtime core, UDP socket and journal file. The link emulator lies between each arm and its socket |
+| Relay | Threads of the agent that carry the traffic between brains. Only with `peer_delay_ms`, several zones, or a partition between brains |
+
+| Fault | Mechanism |
+|---|---|
+| `ap_outage`, `wifi_degrade` | The link emulator |
+| `wan_outage`, `wan_degrade` | The link emulator for robots, and the relay between brains |
+| `brain_join`, the autoscaler | The process starts when `start_delay_s` has passed |
+| `partition` | The link emulator for robots; the relay drops whole frames between brains. Connections stay open, and HTTP is not cut |
+| `brain_pause`, `brain_kill`, `brain_drain`, `brain_preempt` | SIGSTOP, SIGKILL, SIGTERM. The page cache survives a kill, so only a real power cut loses unsynced writes |
+| `disk = "stale"` | A copy taken when the measurement starts, while the brain is stopped for a few milliseconds |
+| `brain_slow` | A private copy of the configuration with longer delays, and SIGHUP |
+| `brain_zombie` | SIGSTOP; the robot hosts then forge the old owner's chunks |
+| `clock_jump` | libfaketime, within a second. `FLEETSIM_FAKETIME_LIBRARY` overrides the library's path |
+| `robot_restart`, `robot_join` | A new runtime core, with the journal file kept, restored or emptied |
+
+The arm has a holonomic base, a waist, a shoulder, an elbow and a gripper (`src/policy/simulated/toy_arm.h`).
+Its joints lag their commands by 25 ms. An item within 3 cm stalls the closing fingers, with or without
+a permit, and is gripped while the command is at least 3 mm narrower. The pick is complete when the arm
+releases the item within 25 cm of the bin. An item that is released or loses its grip elsewhere is dropped,
+which fails the run. An arm that restarts with an item completes the pick if its journal restores the grip;
+otherwise the item is taken out, and its task stays `in_doubt`.

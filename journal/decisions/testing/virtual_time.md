@@ -96,3 +96,10 @@ against 49, 41 and 40 s. Taking turns on one core, its CPU time is 0.70, 0.77 an
 that come from the brain's reuse of requests.
 
 Not tried: link-time optimization, which would add to every link of a two-core build.
+
+## The check of each commit
+
+Each commit is checked against the disks: a majority must have synced the entry, and no two terms may
+commit one index. Below 300 brains the check runs before any client learns of the commit; from 300
+on, within 0.1 ms. A disk that a fault has destroyed counts with its last content until its replica
+has caught up, because an acknowledgement can still be in flight.

@@ -34,3 +34,13 @@ those ten runs have the highest priority, and two threads each.
 
 Rejected: all stages at their full job count, which needs more memory than one job per 1.5 GiB; and low-priority work
 beside the real-time stages, which still shares their caches and disk.
+
+## What each limit is derived from
+
+| Limit | Derived from |
+|---|---|
+| Avoidable fallback, of active and of all arms | The rate and the cost of lost exchanges, scene changes, outages and failovers: the mean, three standard deviations and one recovery |
+| Active arms' rate, plan age and observation size | The period and the turnaround, with 10%, 10% and 20% of slack |
+| Task wait | One notification and its retry, the M/M/c wait for a free arm, and the faults' timeouts |
+| Cold start | A boot and a request of every arm, with the retries of the arm that loses the most |
+| Owner changes | Two for each arm of a failed brain, one for each in a link fault, and the moves that level the active arms |
