@@ -7,14 +7,14 @@ import signal
 import subprocess
 from pathlib import Path
 
-from local_cluster import BINARY_DIRECTORY, SOURCE_DIRECTORY, choose_base_port
+from local_cluster import BINARY_DIRECTORY, SOURCE_DIRECTORY, choose_base_port, read_example
 
 
-def run_guide_example(page_name: str, example_directory: str, directory: Path) -> str:
+def run_guide_example(page_name: str, example_directory: str, directory: Path,
+                      prerequisite_page: str | None = None) -> str:
     """Returns the output of the page's first example, which runs on free ports, and with
-    `directory` in place of `example_directory`."""
-    page = (SOURCE_DIRECTORY / "docs/guides" / page_name).read_text()
-    script = re.findall(r"(?s)```sh\n(.*?)```", page)[0]
+    `directory` in place of `example_directory`. That of `prerequisite_page` runs before it."""
+    script = "".join(read_example(page, "sh") for page in (prerequisite_page, page_name) if page)
     base_port = choose_base_port()
     script = re.sub(r"\b740([01])\b", lambda match: str(base_port + int(match[1])), script)
     script = script.replace("$PWD/build/release", str(BINARY_DIRECTORY.parent))
