@@ -2,6 +2,7 @@
 network."""
 
 import json
+import os
 import re
 import shutil
 import subprocess
@@ -17,12 +18,13 @@ import pytest
 
 from control_plane import ControlPlane
 from fleet_run import FleetRun
-from local_cluster import SOURCE_DIRECTORY, run_fleetbrain, wait_until
+from local_cluster import (BINARY_DIRECTORY, SOURCE_DIRECTORY, read_example, run_fleetbrain,
+                           wait_until)
 from process_kubelet import ProcessKubelet
 
 DEPLOY_DIRECTORY = SOURCE_DIRECTORY / "deploy"
 CHART_DIRECTORY = DEPLOY_DIRECTORY / "kubernetes/chart"
-EDGE_NODES = {"edge-c": "192.0.2.11", "edge-a": "192.0.2.12", "edge-b": "192.0.2.13"}
+EDGE_NODES = {"n3": "192.0.2.11", "n1": "192.0.2.12", "n2": "192.0.2.13"}  # As in ./hosts.
 CLOUD_NODES = {f"cloud-{index}": f"192.0.2.2{index}" for index in range(4)}
 PROMETHEUS_ADDRESS = "127.0.0.1:9090"
 
@@ -76,6 +78,21 @@ def query_prometheus(query: str) -> list[Any]:
     url = f"http://{PROMETHEUS_ADDRESS}/api/v1/query?{urllib.parse.urlencode({'query': query})}"
     with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url) as response:
         return list(json.load(response)["data"]["result"])
+
+
+def test_guide_example_starts_both_zones(kubelet: ProcessKubelet, tmp_path: Path) -> None:
+    environment = {**os.environ, "HOME": str(tmp_path),
+                   "PATH": f"{BINARY_DIRECTORY}:{os.environ['PATH']}",
+                   "KUBECONFIG": str(kubelet.control_plane.kubeconfig_path)}
+    subprocess.run(["bash", "-ec", read_example("kubernetes.md", "sh")], cwd=SOURCE_DIRECTORY,
+                   env=environment, check=True, timeout=300)
+
+    def list_ready_zones() -> list[str]:
+        rows = json.loads(run_fleetbrain("--config", tmp_path / "cluster/fleetbrain.toml", "--json",
+                                         "brain", "list").stdout)
+        return sorted(row["zone"] for row in rows if row["state"] == "ready")
+
+    wait_until(lambda: list_ready_zones() == ["edge", "edge", "edge", "region_a"])
 
 
 def test_zones_serve_arms_through_scaling_eviction_and_updates(
