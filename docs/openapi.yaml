@@ -2,12 +2,27 @@ openapi: 3.1.0
 info:
   title: fleetbrain
   version: "1"
-  description: >
-    The API of every brain; api.md explains it. Every request is idempotent. `x-role` is the lowest
-    role that may call an operation: metrics, read, submit or admin. The operations tagged
-    `cluster` are explained in ledger_operations.md and monitoring.md. Each GET also answers HEAD.
-    The dashboard's files are not listed. Send one unique value of the header `Idempotency-Key` in
-    all attempts of a write, which then takes effect once.
+  description: |
+    The API of every brain; reference/api.md explains it. Every request is idempotent. `x-role` is
+    the lowest role that may call an operation: metrics, read, submit or admin. The pages in
+    operations/ explain the operations tagged `cluster`. Each GET also answers HEAD. The dashboard's
+    files are not listed.
+
+    Send one unique value of the header `Idempotency-Key` in all attempts of a write, which then
+    takes effect once. A site keeps its newest 100,000 keys.
+
+    - A copy of a successful write has the same key, token name, URL and body. It changes nothing,
+      and returns the current state. A copy of a group's partial cancellation completes that.
+    - A copy of a cancellation, priority, retry or resolution that got 404 or 409 gets the same
+      refusal. The exception is a requeue while the site is awaiting resume.
+    - The key of a robot's release or of a member change is recorded just after the response.
+    - A brain keeps the keys of its newest 1,000 drains and resumptions until it restarts.
+
+    A POST gets 429 if it has waited unread for 3 s, or for 0.2 s if its client has closed the
+    connection. Without a key, a write other than a submission also gets 429 in two more cases:
+
+    - It has waited unread for 1 s.
+    - It arrives on a connection that was silent for 0.2 s, and that its client has closed.
   license: {name: Apache-2.0, identifier: Apache-2.0}
 servers:
   - url: https://{host}:{port}
@@ -155,6 +170,10 @@ paths:
     post:
       operationId: retryTask
       summary: Queue a task again that is `retryable`
+      description: >
+        The task becomes the newest one. `failed_attempts` and `returned_attempts` return to 0, and
+        `retries` increases. A repeated request changes nothing, even if the task has failed again.
+        A task that an operator resolved as `failed` gets 409.
       x-role: submit
       parameters: [{$ref: "#/components/parameters/reason"}]
       requestBody:
@@ -179,6 +198,9 @@ paths:
     post:
       operationId: setTaskPriority
       summary: Change the priority of a task that can still run
+      description: >
+        Without an Idempotency-Key, a change back to one of the last 16 priorities that the task got
+        without a key gets 409. It may be a delayed copy.
       x-role: submit
       parameters: [{$ref: "#/components/parameters/reason"}]
       requestBody:
@@ -235,6 +257,9 @@ paths:
     post:
       operationId: cancelGroup
       summary: Cancel the group's tasks that have not started
+      description: >
+        Each commit cancels 1,000 tasks. The group stays open to new tasks, which only a request
+        with a new Idempotency-Key, or without one, cancels.
       x-role: submit
       parameters: [{$ref: "#/components/parameters/reason"}]
       responses: *group_responses
@@ -265,6 +290,9 @@ paths:
     post:
       operationId: purgeTasks
       summary: Delete those of these tasks that have expired, with their picks
+      description: >
+        The response is 409 without retention_days, before ledger version 5, and while the site is
+        awaiting resume. Picks are purged in order, and never beyond one that has not expired.
       x-role: admin
       parameters: [{$ref: "#/components/parameters/reason"}]
       requestBody:
@@ -320,6 +348,13 @@ paths:
     get:
       operationId: readPicks
       summary: Read the gapless feed of saved picks
+      description: >
+        A cursor is opaque, and is never issued twice. A wait ends if the client closes its
+        direction of the connection. A cursor gets 400 if it precedes a purged pick, is of a later
+        generation than the ledger's, or was issued by 0.1.0 in a discarded generation. Any other
+        cursor of a discarded generation waits for the robots' reports. After the resume, it gets
+        400 at a pick that it may have passed, while that pick's robot has no complete report. A
+        resolved pick can have another `attempt` in each history, so match it by `task_id`.
       x-role: read
       parameters: &feed_parameters
         - name: after
@@ -346,6 +381,9 @@ paths:
     get:
       operationId: readEvents
       summary: Read the gapless feed of picks, failures, cancellations, doubts and resolutions
+      description: >
+        From before ledger version 3, the feed has only the picks. After a recovery, `sequence` can
+        go back or skip a pick that was read. A repeated `picked` has `possible_repeat`.
       x-role: read
       parameters: *feed_parameters
       responses:
@@ -362,6 +400,8 @@ paths:
     get:
       operationId: readCounts
       summary: Count transitions per day, in an inclusive range
+      description: >
+        The default range is all days. Counts from before ledger version 3 stay on their UTC date.
       x-role: read
       parameters:
         - {name: from, in: query, schema: {type: string, format: date}}
@@ -458,6 +498,10 @@ paths:
     post:
       operationId: enrollRobot
       summary: Record a robot, or allow a disabled one again
+      description: >
+        Derive the new key with the response's `key_generation`, which enrolling keeps. In the
+        request, send the generation that was read, or 0 for an unknown robot. At another generation
+        the response is 409, also for a copy with the same Idempotency-Key.
       x-role: admin
       parameters: [{$ref: "#/components/parameters/reason"}]
       requestBody:
@@ -480,6 +524,11 @@ paths:
     post:
       operationId: disableRobot
       summary: Revoke a robot's key, its grants and its unstarted task
+      description: >
+        The ledger refuses the key at once, and brains do from their next load report.
+        `key_generation` is as for enrollRobot. A repetition gets 200 while the robot is disabled.
+        Do not send a request if the robot was read as `disabled`: a delayed copy could undo a later
+        enrollment.
       x-role: admin
       parameters: [{$ref: "#/components/parameters/reason"}]
       requestBody:
@@ -495,7 +544,10 @@ paths:
     parameters: [{$ref: "#/components/parameters/site"}, {$ref: "#/components/parameters/robot"}]
     post:
       operationId: releaseRobot
-      summary: End a robot's quarantine, and let a suspended robot take its trial task now
+      summary: End a robot's quarantine, and let a suspended robot take its test task now
+      description: >
+        The ledger stores the release, so it outlasts a change of leader. A leader may answer 429 in
+        its first second.
       x-role: admin
       parameters: [{$ref: "#/components/parameters/reason"}]
       responses:
@@ -558,7 +610,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/site"}, {$ref: "#/components/parameters/robot"}]
     post:
       operationId: endTakeover
-      summary: Return a robot to its policy; without `session`, whoever holds it
+      summary: Return a robot to its policy; without `session`, whoever has taken it over
       x-role: admin
       parameters: [{$ref: "#/components/parameters/reason"}]
       requestBody:
@@ -745,6 +797,9 @@ paths:
       operationId: bootstrapLedger
       tags: [cluster]
       summary: Create the ledger of a new site
+      description: >
+        It needs an answer from every configured replica, and is refused if any has seen an
+        election.
       x-role: admin
       parameters: [{$ref: "#/components/parameters/reason"}]
       responses:
@@ -759,6 +814,9 @@ paths:
       operationId: changeLedgerMembers
       tags: [cluster]
       summary: Start to move the ledger to these brains
+      description: >
+        A status with a lower `term` than the response's is a deposed leader's, and says nothing
+        about the change.
       x-role: admin
       parameters: [{$ref: "#/components/parameters/reason"}]
       requestBody:
@@ -787,6 +845,8 @@ paths:
       operationId: declareLedgerMembersLost
       tags: [cluster]
       summary: Continue without these members; asserts that no other disk was rolled back
+      description: >
+        Remove the members afterwards with changeLedgerMembers.
       x-role: admin
       parameters: [{$ref: "#/components/parameters/reason"}]
       requestBody:
@@ -806,7 +866,7 @@ paths:
     post:
       operationId: chooseLedgerHistory
       tags: [cluster]
-      summary: Keep the history of one generation, and quarantine the stores of all others
+      summary: Keep the history of one generation, and set the stores of all others aside
       x-role: admin
       parameters: [{$ref: "#/components/parameters/reason"}]
       requestBody:
@@ -847,6 +907,8 @@ paths:
       operationId: resumeLedger
       tags: [cluster]
       summary: Assign tasks again after a restore, a forced recovery or a reinstatement
+      description: >
+        A 409 names the unreported robots that the request does not accept.
       x-role: admin
       parameters: [{$ref: "#/components/parameters/reason"}]
       requestBody:
@@ -892,7 +954,7 @@ paths:
       summary: Read one chunk of a backup
       x-role: admin
       parameters:
-        - {name: transfer, in: query, required: true, schema: {type: integer}}
+        - {name: transfer, in: query, required: true, description: A random number, schema: {type: integer}}
         - {name: brain, in: query, schema: {type: integer}}
         - {name: key, in: query, schema: {type: string}}
       responses:
@@ -1088,6 +1150,10 @@ components:
       maxItems: 16
       items: {type: string, pattern: "^[^ ,;]+$", examples: [zone=cold]}
     UnassignableReason:
+      description: >
+        `robot_unknown`: its `robot` is not enrolled and has never booted. `robot_disabled`: its
+        `robot` is disabled. `labels_unmatched`: its `robot`, or else every enabled robot, lacks one
+        of its labels. The others: each robot that could take the task is in that state.
       enum: [robot_unknown, robot_disabled, labels_unmatched, robot_offline, robot_suspended,
              robot_paused]
     FailureReason:
@@ -1122,7 +1188,10 @@ components:
         id: {$ref: "#/components/schemas/TaskId"}
         robot: {$ref: "#/components/schemas/OptionalRobotNumber"}
         priority: {type: [integer, "null"], minimum: -1000, maximum: 1000, default: 0}
-        payload: {description: "Any JSON value of at most 4,096 bytes and 32 levels"}
+        payload:
+          description: >
+            Any JSON value of at most 4,096 bytes and 32 levels. Object keys are sorted. Numbers are
+            kept as 64-bit integers or doubles, and a longer integer is refused.
         labels: {$ref: "#/components/schemas/Labels"}
         group: {$ref: "#/components/schemas/TaskId"}
         due_at: {$ref: "#/components/schemas/OptionalTime"}
@@ -1183,6 +1252,9 @@ components:
               resolution: {enum: [picked, queued, failed]}
               attempt: {type: integer, minimum: 1}
     Attempt:
+      description: >
+        A task keeps its newest 32, since ledger version 3. `outcome` is null while the attempt
+        runs. A robot's late report changes `outcome`, and keeps `doubt_reason` and `resolution`.
       type: object
       required: [attempt, robot, assigned_at, ended_at, outcome, failure_reason, doubt_reason,
                  resolution, reason, result]
@@ -1242,7 +1314,7 @@ components:
         <<: *attempt_properties
         started_at: {$ref: "#/components/schemas/OptionalTime"}
         owners: {type: array, items: {type: integer}, description: The first three and the last}
-        taken_over: {type: boolean, description: An operator held the arm during it}
+        taken_over: {type: boolean, description: An operator took the arm over during it}
         omitted_owners: {$ref: "#/components/schemas/Count"}
         model_versions: {type: array, items: {type: string}, description: The first and the last}
         steps:
@@ -1368,20 +1440,35 @@ components:
         robot: {$ref: "#/components/schemas/OptionalRobotNumber"}
         priority: {type: integer}
         payload: {}
-        attempt: {$ref: "#/components/schemas/Count"}
-        assigned_robot: {$ref: "#/components/schemas/OptionalRobotNumber"}
-        failed_attempts: {$ref: "#/components/schemas/Count"}
-        returned_attempts: {$ref: "#/components/schemas/Count"}
-        requeues: {$ref: "#/components/schemas/Count"}
+        attempt:
+          $ref: "#/components/schemas/Count"
+          description: The number of the newest attempt, or 0 before the first
+        assigned_robot:
+          $ref: "#/components/schemas/OptionalRobotNumber"
+          description: The robot of that attempt, or the one that picked the item. Null while queued
+        failed_attempts:
+          $ref: "#/components/schemas/Count"
+          description: Grasps that moved nothing
+        returned_attempts:
+          $ref: "#/components/schemas/Count"
+          description: Attempts that ended without a grasp
+        requeues:
+          $ref: "#/components/schemas/Count"
+          description: How often an operator has resolved the task as `queued`
         failure_reason: {$ref: "#/components/schemas/FailureReason"}
-        pick_sequence: {type: [integer, "null"], minimum: 1}
+        pick_sequence:
+          type: [integer, "null"]
+          minimum: 1
+          description: Its `sequence` in the pick feed
         doubt_reason: {$ref: "#/components/schemas/DoubtReason"}
         alarm: {$ref: "#/components/schemas/Alarm"}
         labels: {$ref: "#/components/schemas/Labels"}
         group: {type: [string, "null"]}
         due_at: {$ref: "#/components/schemas/OptionalTime"}
         retries: {$ref: "#/components/schemas/Count"}
-        retryable: {type: boolean}
+        retryable:
+          type: boolean
+          description: It has reached a limit of its attempts, none of which moved the item
         unassignable_reason:
           oneOf: [{$ref: "#/components/schemas/UnassignableReason"}, {type: "null"}]
         attempts: {type: array, items: {$ref: "#/components/schemas/Attempt"}}
@@ -1470,7 +1557,9 @@ components:
         sequence: {type: integer, minimum: 1}
         cursor: {type: string}
         task_id: {$ref: "#/components/schemas/TaskId"}
-        robot: {$ref: "#/components/schemas/OptionalRobotNumber"}
+        robot:
+          $ref: "#/components/schemas/OptionalRobotNumber"
+          description: Null if an operator resolved a restored task
         attempt: {$ref: "#/components/schemas/Count"}
         resolved_by_operator: {type: boolean}
         saved_at: {$ref: "#/components/schemas/Time"}
@@ -1514,13 +1603,23 @@ components:
         events: {type: array, items: {$ref: "#/components/schemas/Event"}}
         next: {type: string}
     AuditEntry:
+      description: >
+        A brain's actions are recorded in every site. A request that repeats the newest entry within
+        a minute is not recorded.
       type: object
       required: [sequence, time, actor, action, target, request, reason]
       properties:
         sequence: {type: integer, minimum: 1}
         time: {$ref: "#/components/schemas/Time"}
         actor: {type: string, description: The name of the token}
-        action: {type: string, examples: [task.resolve]}
+        action:
+          type: string
+          examples: [task.cancel, task.resolve, task.retry, task.priority, task.purge, group.cancel,
+                     robot.enroll, robot.disable, robot.pause, robot.resume, robot.take_over,
+                     robot.end_takeover, robot.release, ledger.resume, ledger.backup,
+                     ledger.bootstrap, ledger.change_members, ledger.declare_lost,
+                     ledger.force_recover, ledger.choose, brain.drain, brain.resume, brain.reload,
+                     model.rollout, model.approve, model.rollback]
         target: {type: [string, "null"], description: "The id of a task, a robot or a brain"}
         request: {type: [string, "null"], description: "The first 4,096 bytes of the body"}
         reason: {type: [string, "null"]}
@@ -1560,6 +1659,9 @@ components:
         disabled: {$ref: "#/components/schemas/Count"}
         taken_over: {$ref: "#/components/schemas/Count"}
     Brain:
+      description: >
+        A brain that serves the site. A lost one has the figures of its last report, or zeros if
+        this leader has had none.
       type: object
       required: [id, state, robots, site_robots, active_robots, shed_robots, demand_hz, capacity_hz,
                  load, rate_hz, idle_rate_hz, hold_time_p99_ms, idle_robots, held_robots,
@@ -1586,21 +1688,36 @@ components:
               type: object
               description: Of the shared files that it has loaded, by name.
               additionalProperties: {type: string}
-        robots: {$ref: "#/components/schemas/Count"}
+        robots:
+          $ref: "#/components/schemas/Count"
+          description: The sum of `active_robots`, `idle_robots` and `shed_robots`, of all sites
         site_robots: {$ref: "#/components/schemas/Count"}
         shed_robots: {$ref: "#/components/schemas/Count"}
         active_robots: {$ref: "#/components/schemas/Count"}
         idle_robots: {$ref: "#/components/schemas/Count"}
-        held_robots: {$ref: "#/components/schemas/Count"}
+        held_robots:
+          $ref: "#/components/schemas/Count"
+          description: The idle robots that need no policy call
         max_rate_hz: {type: [number, "null"], description: Set if a slow policy limits the rate.}
         required_horizon_ms:
           type: [integer, "null"]
           description: Set if the policy is too slow for the configured horizon.
-        demand_hz: {type: number}
+        demand_hz:
+          type: number
+          description: >
+            Active robots at the nominal rate or `max_rate_hz`, idle ones at their minimum rate, and
+            held ones at 0
         capacity_hz: {type: number}
-        load: {type: [number, "null"]}
-        rate_hz: {type: number}
-        idle_rate_hz: {type: number}
+        load:
+          type: [number, "null"]
+          description: The demand divided by `capacity_hz`
+        rate_hz:
+          type: number
+          description: >
+            Chunks a second that an active robot was sent in time, over the last 3 s, or 0
+        idle_rate_hz:
+          type: number
+          description: The same for an idle robot
         hold_time_p99_ms: {type: number}
     Access:
       type: object
@@ -1617,6 +1734,10 @@ components:
               id: {type: integer}
               api_address: {type: string, description: "HOST:PORT, as configured."}
     Sample:
+      description: >
+        One second; `history` has the oldest first. Each robot reports a high quantile of its
+        turnaround, and a sample has quantiles of that over the robots. An offline robot counts in
+        `local_robots`, and its ticks in no sample.
       type: object
       required: [time, cloud_robots, local_robots, ticks, fallback_ticks, turnaround_p50_ms,
                  turnaround_p99_ms, queued_tasks, picked_tasks, capacity]
@@ -1684,7 +1805,9 @@ components:
               start: {$ref: "#/components/schemas/Time"}
               picked: {$ref: "#/components/schemas/Count"}
         site: {type: string}
-        generation: {$ref: "#/components/schemas/Count"}
+        generation:
+          $ref: "#/components/schemas/Count"
+          description: The site's. That in LedgerStatus is of the replicas' terms, and can be lower
         tasks: {$ref: "#/components/schemas/TaskCounts"}
         unassignable_tasks: {$ref: "#/components/schemas/Count"}
         unassignable:
@@ -1700,7 +1823,9 @@ components:
               tasks: {$ref: "#/components/schemas/Count"}
         alarms: {$ref: "#/components/schemas/Count"}
         quarantined_robots: {$ref: "#/components/schemas/Count"}
-        retrying_tasks: {$ref: "#/components/schemas/Count"}
+        retrying_tasks:
+          $ref: "#/components/schemas/Count"
+          description: They count as `queued` too
         paused_robots: {$ref: "#/components/schemas/Count"}
         robots_needing_help: {$ref: "#/components/schemas/Count"}
         suspended_robots: {$ref: "#/components/schemas/Count"}
@@ -1758,7 +1883,9 @@ components:
         active_size_fraction: {type: number}
         active_rate_hz: {type: number, description: The mean rate that the link allows a working arm}
         nominal_rate_hz: {type: number}
-        active_observation_bytes: {$ref: "#/components/schemas/OptionalCount"}
+        active_observation_bytes:
+          $ref: "#/components/schemas/OptionalCount"
+          description: Null unless the link limits working arms that have a byte budget
         nominal_observation_bytes: {$ref: "#/components/schemas/OptionalCount"}
 
     Lease:
@@ -1766,7 +1893,10 @@ components:
       required: [brain, epoch]
       properties:
         brain: {type: integer}
-        epoch: {type: string, pattern: "^[0-9]+$"}
+        epoch:
+          type: string
+          pattern: "^[0-9]+$"
+          description: A string, because it can exceed 2^53
     RobotEvent:
       type: object
       required: [time, start_unknown, event, mode, reason, owner]
@@ -1778,6 +1908,10 @@ components:
         reason: {type: [string, "null"]}
         owner: {$ref: "#/components/schemas/Lease"}
     Robot:
+      description: >
+        When a robot goes offline or returns, the ledger records its access point, that time and its
+        last 4 changes of mode. It does so for 200 robots a second. A new leader has only those
+        records. Without one, `access_point` is empty and `offline_since` is null.
       type: object
       required: [id, mode, reason, access_point, boot_count, key_generation, owner, standby, labels,
                  task_id, failed_grasps, suspended, sync_age_ms, turnaround_ms, simulated,
@@ -1810,7 +1944,9 @@ components:
         owner: {$ref: "#/components/schemas/Lease"}
         standby: {$ref: "#/components/schemas/Lease"}
         task_id: {type: [string, "null"]}
-        failed_grasps: {$ref: "#/components/schemas/Count"}
+        failed_grasps:
+          $ref: "#/components/schemas/Count"
+          description: Since its last pick
         suspended: {type: boolean}
         paused: {type: boolean}
         takeover:
@@ -1820,16 +1956,30 @@ components:
             operator: {type: [string, "null"], description: The name of the token}
             started_at: {$ref: "#/components/schemas/Time"}
         help_reason: {enum: [null, stuck, policy_request], description: Of its running attempt}
-        trial_task_in_ms: {$ref: "#/components/schemas/OptionalCount"}
+        trial_task_in_ms:
+          $ref: "#/components/schemas/OptionalCount"
+          description: >
+            The time until a suspended robot may take a shared task. Null until it has asked the
+            current leader for one
         quarantined: {type: boolean}
-        quarantine_cause: {type: [string, "null"]}
+        quarantine_cause:
+          type: [string, "null"]
+          description: The policy's error
         quarantine_ends_in_ms: {$ref: "#/components/schemas/OptionalCount"}
-        doubt_task_id: {type: [string, "null"]}
-        offline_since: {type: [string, "null"], format: date-time}
+        doubt_task_id:
+          type: [string, "null"]
+          description: The first of its tasks in doubt
+        offline_since:
+          type: [string, "null"]
+          format: date-time
+          description: The time of an offline robot's last report
         sync_age_ms: {type: [integer, "null"]}
         turnaround_ms: {type: [number, "null"]}
         timings: {$ref: "#/components/schemas/Timings"}
-        timeline: {type: array, items: {$ref: "#/components/schemas/RobotEvent"}}
+        timeline:
+          type: array
+          description: Oldest first. The last 16 changes of mode, and the last 8 other events
+          items: {$ref: "#/components/schemas/RobotEvent"}
     RobotPage:
       type: object
       required: [robots, next]
@@ -1849,6 +1999,9 @@ components:
         target_members: {$ref: "#/components/schemas/BrainIds"}
         changing_members: {type: boolean}
     LedgerStatus:
+      description: >
+        A replica's `term` counts within its `generation`. Its `tasks` and `picks` are totals at
+        `applied_index`. It can have more if `last_index` is higher, as after a crash.
       type: object
       required: [leader, generation, term, members, target_members, changing_members, replicas]
       properties:

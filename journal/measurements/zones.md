@@ -129,3 +129,23 @@ after 0.3-0.5 s (median). Each sample was taken 15 s after the last brain had go
 
 It had 97-98 descriptors, 310 lines of metrics and no joined brain in its status each time. A run of 200 joins gained 252 KiB in a minute, so this growth
 does not follow the joins; its cause was not traced. Reading the code found one leak that this run cannot show: while a site had a quarantine, its leader kept an entry for each brain that had reported.
+
+## Summary before the last fixes of 0.5.0
+
+`fleetsim run scenarios/limits/FILE --virtual --seed N`, on three seeds that were not used for tuning. No run violates a promise.
+
+| Scenario | Avoidable fallback of working arms, ppm | Their rate, Hz | Mean workers |
+|---|---|---|---|
+| `edge_cloud`: 4,000 arms with video lose a WAN and a region, and have preemptions and silent packet loss | 19, 24 and 27; its limit is 25 | 9.06-9.10 | 422-434 |
+| `daily_ramp`: 800 arms through an eightfold rise | 6-22 | 9.57-9.75 | 52.5-53.2 |
+| `edge_cloud_10x`: 40,000 arms at 60 sites, on one seed | 33, before the robots' faster failovers | 9.25 | 4,203 |
+
+At ten times the size, a brain sends 5% more messages, and a site knows as many brains on average.
+The journal has each run. With real processes on shared virtual machines, once each, no promise was violated:
+
+| Scenario | Machines | Working arms, ppm | Hz | Workers | Brains' CPU time for a chunk | Largest brain |
+|---|---|---|---|---|---|---|
+| `edge_cloud` | 90 | 259 | 8.85 | 467 | 394 us | 77 MiB |
+| `edge_cloud_10x` | 250 | 175 | 9.14 | 4,581 | 329 us | 80 MiB |
+
+Both miss the limits on fallback and workers. Most of the fallback is of arms whose own machines stalled.

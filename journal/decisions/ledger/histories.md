@@ -140,3 +140,20 @@ or been removed by its leader, or a message has shown that the generation began 
 A group that restarts, or has had no leader for 2 s, elects none while any member that answers has the record of a later
 generation that it has not outlasted. A restore, a forced recovery, a reinstatement and a choice are exempt, because they start a hold.
 A member that cannot read its records only joins a running quorum. Records never stop a quorum that runs.
+
+## What a generation changes in 0.5.0
+
+A generation's number is the Unix time in seconds. It is higher if the records or a reporting robot show that this
+number has been reached, as after a wrong clock. `GET /status` has the site's generation, and `ledger status` that of
+the replicas' terms, which can then be lower.
+
+| What | Effect |
+|---|---|
+| Epochs, boot counts, attempts | Each generation has a higher range of them, so none is issued twice or goes backward. An `attempt` stays below 2^53 |
+| Feed cursors | A stored cursor continues where its history and the new one diverge, so it skips no pick. One of a discarded generation waits for the robots' reports. After the resume it gets status 400 at a pick that it may have passed there, while that pick's robot has no complete report. One from a later generation than the ledger's, or one that 0.1.0 issued in a discarded generation, gets status 400: read again from `0`, and skip the picks that you have processed. A pick that an operator has resolved can have another `attempt` in each history, so match it by `task_id` alone |
+| The newest picks, after a forced recovery or a reinstatement | May never have been committed, and the lost history may have given their positions to other picks. The feed withholds them until every robot has reported its positions, or the site resumes |
+| Queued and assigned tasks | Are `queued`, unless a robot reports an attempt |
+| Started tasks, and those in doubt | Become `in_doubt` with `doubt_reason` `ledger_restored`, unless a robot reports the pick |
+| Tasks submitted after the surviving state | Are unknown, unless a robot reports an attempt. A pick gets the alarm `unknown_task`. The next submission supplies the content, and other content then gets 409 |
+| Resolutions after the surviving state | `picked` and `failed` are repeated from the records. A requeued task is in doubt again, unless it was picked since |
+| Robots enrolled or disabled after it | Stay so. Brains record both in their data directory and in `secrets/`, where the packaged unit makes `revoked_keys/` writable. The commands record them in your `secrets/` too |

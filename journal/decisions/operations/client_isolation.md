@@ -65,3 +65,8 @@ Single writes from 256 clients, new over old in eight alternating pairs: 0.67, 1
 - **A fixed rate for bulk tasks** suits one machine only.
 - **A fixed quota of request slots for each token.** Two tokens would fill the brain together. A token
   gets 3/4 of what the others leave instead, so of 3,840 slots, three such tokens still leave 60.
+
+## The queues of 0.5.0
+
+A request queues for up to 1.5 s on the brain that received it, and 0.4 s at the leader. Each of the
+four classes has its own queue, and robots' calls wait in none.

@@ -17,3 +17,11 @@ adopted.
 
 The dependency fault was elsewhere: `src/http` took its message types from `src/api`, and so linked the
 ledger. The types are now in `src/http`.
+
+## The command line's attempts
+
+An attempt ends after 5 s, or after half of `--timeout` in its first half, unless its response is still arriving.
+
+A request is retried after a connection error, 429 or a status from 500, and on another brain if one's release lacks it. If an
+attempt of a write had no definite answer, a later failure says "the outcome is unknown". The write may then have taken effect:
+repeat the command. `--after end` is the end of the feed when a brain first answers.

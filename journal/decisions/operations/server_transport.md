@@ -48,3 +48,10 @@ The first version exited as soon as the brain had no robot. A brain with none wo
 before its draining report reached the leaders, and robots would keep a dead standby while the next
 brain of a rolling restart drains. It now drains for at least 1.5 s: one load report and one sync
 period. Robots go before leadership, because their handover needs new standby grants.
+
+## Names with several addresses
+
+A name may have several addresses. A brain listens on the one that its resolver returns first at its start. Other
+brains, robots and the command line try each, and keep the one that answers. Grants carry the address at which the brain listens,
+if the name in `robot_address` has it. With a wildcard in `--listen-robot`, the leader tries each address until a robot is served,
+and then keeps to that network for the robot.

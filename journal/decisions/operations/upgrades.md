@@ -76,3 +76,12 @@ restore sets.
 
 At first only the status did. The new test then failed now and then: a new replica still answered replicas of
 0.2.0, so one of those could lead the restored site, without holding its tasks. Messages now pass the same comparison.
+
+## The commit of a ledger version
+
+Every message between brains advertises the highest version that its
+sender supports. Once all members of a site have advertised a higher version within the same second,
+its leader commits that version, and only then uses its commands. So a member that is down delays the
+change until it returns or is replaced. Brains that only forward requests do not count.
+
+A member may also be added before the leader has heard its version. That change waits, and `detail` names the brain.

@@ -56,3 +56,17 @@ a true 40. It asked for 54 brains where 36 were needed. A model of the scenario 
 | The least forecast of the last 3 s | 49.8, 52.8 | 9.69 | 14 |
 
 It was kept because a steeper ramp than this one has no other trend for its first 28 s.
+
+## The rules of 0.5.0
+
+The count is a fraction, in units of the zone's mean brain.
+
+| Part | Rule |
+|---|---|
+| Demand | At `rate_hz`, before any rate is lowered. While tasks wait for capacity, the idle robots that would take them count too |
+| Trend | A rise beyond the noise that has lasted 32 s, or 16 s while the site lacks capacity, is extrapolated over the start delay: the measured one, or else `scaling.start_delay_s` |
+| Size | The brains that carry this at 82% load, beside the listed ones |
+| Split | Zones within one request period of the nearest share the request, and a nearer one gets more |
+| Reserve | If any one of these zones is lost, the rest carries `min_rate_hz`, as far as other zones can grow |
+| A zone is unreachable | After 2 s, the others are asked for enough for a rate halfway between `min_rate_hz` and `rate_hz` |
+| A zone does not grow or return | After `start_delay_s` plus 10 s, the others are asked for all that it lacks. While the site has enough capacity, that applies only to an empty zone, after twice the time |

@@ -65,3 +65,29 @@ all better brains were doubtful at that moment.
 | Apply the rule at each of the three places | Not built. Two of them have no better brain at that moment, and a ban on moves between replicas leaves an imbalance between two of them in a small pool for good |
 | Check at every sync whether a better standby exists | Not built. A pool with one rack would scan its subset at every sync of every robot |
 | Check one random brain at every sync, and give a move's target in a shared domain a fiftieth of its weight | Chosen. 0 of 150 seeds fail, and the longest recovery is 862 ms. The two parts were not measured apart |
+
+## The rules of 0.5.0
+
+A capacity within measurement noise of the pool's median counts as the median. Brains that extrapolate theirs count as equal if a batch of one takes the usual time. Held robots have no demand,
+but a site's mean is at least that of 2% working robots, so that they are spread before their tasks arrive.
+
+### Owners and standbys
+
+| Step | Rule |
+|---|---|
+| Subset | The brains form a ring on which racks alternate. The sites take overlapping arcs, sized by their expected robot counts and extended to at least 40 brains. A brain therefore reports to about six leaders, whatever the size of the pool. It is lost after 1 s without a report. A site that lacks capacity also uses lightly loaded brains outside its arc, which offer themselves. |
+| First grant | Until a site has its expected number of robots, owners follow the arc's weights. Their sum over all sites is the same on every brain, so a simultaneous cold start is even. Later robots go to the brain with the lowest mean load. |
+| Standby | Where the pool allows, in another rack, and not a second replica of the robot's site. The robots of one brain, and of one rack, are spread over the others in proportion to capacity. A standby that shares a failure domain with the owner is replaced once a better brain is healthy. |
+| Both lost | The robot gets the brain that forwarded its call: as owner if that has ample capacity, and otherwise as standby. |
+| Stale grant | A lease records the address and the secret of its grant. If either has changed, the same brain gets a new epoch: as standby at once, and as owner when the robot has no usable brain. This needs ledger version 4. |
+| Other joints | A robot that its owner refuses for `policy.joints` moves to a brain with other joints, if one exists. It gets no grant for a brain that is known not to match it, unless all others are lost. |
+
+### Moves
+
+The leader has one rule for moving a robot within a zone. At each sync, a robot leaves with a probability proportional to its
+owner's excess over the zone's load, for a brain drawn in proportion to its deficit. The flow is then the same
+however many sites share a brain. The difference must exceed a hysteresis, which is smallest at the loads where
+imbalance lowers a request rate. Light load and overload of the whole pool therefore move few robots.
+
+A robot that an overloaded owner refuses skips the draw, and the current load counts for it too. The robot probes
+the target before it moves, and stays if that has no capacity.

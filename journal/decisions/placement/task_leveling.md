@@ -101,3 +101,18 @@ It meets every limit on seeds 1 and 2. `vla_fleet` misses its plan age, with 448
 The syncs of a refused robot now use the backoff of retries, in place of their own interval and count. The lifetime
 of a seed probe and the lag after which a seed is silent follow from the probe interval. The other timeouts bound
 recovery under P4 ([recovery_margin.md](../link/recovery_margin.md)), and were not changed.
+
+## The rules of 0.5.0
+
+Only an idle robot under cloud control gets a task, at one of its syncs. While a task waits, the leader
+prompts a robot that could take it to sync at once: at most 4 robots in 50 ms, and for a shared task only if
+fewer than 80 robots are idle, because their periodic syncs are otherwise as frequent. After a lost prompt,
+or one to a robot of an earlier SDK, the task waits for a periodic sync or for the next robot's prompt, 250 ms later.
+
+| Situation | Rule |
+|---|---|
+| Ample capacity and airtime | The first robot that syncs gets the task. |
+| A brain or a link is nearly full | A robot is passed over if, for each waiting task, one with the task's labels and a lower current load or a less congested link has just synced. A task waits about 50 ms for this. In a wave, every robot qualifies. Pinned tasks and retries do not wait. |
+| One more task would not fit at `min_rate_hz` | The brain's robots get no task, so that arms with a task keep their chunks. Tasks stay `queued`, and those with a pin or labels resume first, in the order in which they were refused. Each site takes only its fraction of the free capacity per report. |
+| A task is pinned to a shed robot, or no served robot has been free for a second | The leader tells a shed robot that a task waits. It then counts as active, its owner serves it, and it gets the task once its first chunk runs. |
+| A robot's tensor layout does not fit beside the others of its brain | It gets no task; a held robot counts with the layout of its last task since its start. A shed one is woken for a task only while its brain runs none. |

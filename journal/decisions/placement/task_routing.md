@@ -50,3 +50,29 @@ command for 200,000 tasks would block every replica for seconds. That group took
 Evicting a routine task would break P5. A reserve for positive priorities fails at a site whose routine priority is 10. The
 chosen rule is relative: a task that outranks nine tenths of the queue may exceed the limits by half. One priority can take
 only about a fifth of that reserve, so a flood of slightly raised tasks leaves room for higher ones.
+
+## The CSV rules of 0.5.0
+
+| Part | Rule |
+|---|---|
+| Delimiter | A comma, a semicolon or a tab |
+| Header | The first row with the column `id`. Letter case is ignored. Up to 20 title rows above it, and empty rows, are skipped. So are exact copies of it in a file without a title. A row of one cell above a copy counts as a title, unless the first row has the same form |
+| `id`, `robot`, `priority`, `group` | As in the API. An empty cell is an absent field. Spaces around an unquoted cell are dropped |
+| `labels` | Separated by spaces, commas or semicolons |
+| `due_at` | ISO 8601, or the pattern of `--date-format`, such as `"%d.%m.%Y %H:%M"`. A pattern needs the year, month and day, and has no field twice. A time without a UTC offset needs `--time-zone`, and must occur exactly once there. `14:00-16:00` can be a range, so a negative offset needs a time with seconds, a `T` or a pattern |
+| `payload`, or `payload.NAME` | JSON; or the text of the payload's field `NAME` |
+
+Any other column, another encoding, a different second header, an id such as `#N/A`, or a number that the spreadsheet has shortened
+to `1.23457E+11` is an error with its line, and nothing is submitted.
+
+So is a row whose id lacks the shape of the other ids, because it can be a title, a footer or a row of totals:
+
+| The id is | Example |
+|---|---|
+| A label among codes or numbers | `End of report` below `SO-17` |
+| A label with other words, letter case or digits than the first id | `Page 1 of 1` below `SO 1001` |
+| In a row that lacks cells, of other kinds of characters than in any full row | `2027-01-10,,` below `SO-17,A-12,6` |
+| A label beside the sums of the rows above it | `Fruit,18` below `Apple,6` and `Pear,12` |
+| A count or a sum of the ids above it, with at most one text in its row | `Total,9003` below the ids 4501 and 4502 |
+
+If every row is a task, pass `--all-rows`.

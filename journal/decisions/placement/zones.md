@@ -106,3 +106,22 @@ The tokens come with it, or a revoked token would stay valid on every joined bra
 
 `fleetsim size` bisects one zone at a time: the home zones beside an ample cloud, and then the cloud. A joint search would need a price for each zone, and many more runs.
 For `scenarios/sizing/edge_and_cloud.toml` it finds 3 brains at the edge and 5 in the region, in 8 runs.
+
+## The rules of 0.5.0
+
+| Rule | Detail |
+|---|---|
+| Nearest first | The home zone is filled to 80% load, and then each other zone in the order of its measured round trip. Above that, all fill equally |
+| No flapping | A zone keeps 5% more than its part before robots leave it |
+| One brain at home | A robot whose owner is elsewhere has its standby at home. A move between two other zones passes through the home zone |
+| Packet loss | If over 9% of a zone's load reports arrive late, it is evacuated: its brains tell the site's robots to move home, unless they would be shed there |
+| Paths without chunks | If 2% of the robots in a zone report a path fault within a second, and far fewer at home do, it is evacuated for 3 s. Idle robots leave too. Robots then return slowly at first |
+| Home zone unreachable | The leader also tells each robot one brain elsewhere. The robot calls its ledger through that one if no brain at home answers |
+| Shares | A site may use what others leave of a common zone, or its share by `expected_robots` if that is more. It loads that zone beyond 100% only if its robots would otherwise be shed. Sites with the same home zone share an overload there equally |
+| Failing paths | If robots fail over from a brain that still reports, the moves into its zone slow, down to one a second. The next zone takes the rest meanwhile |
+
+`--id` is allowed only with the simulated policy, for `fleetsim`. If a running brain has the id, the second one gets no robots, and exits with an error after 2 s.
+
+- It reports to at most six sites, which its id selects in proportion to `expected_robots`. While it is under half loaded,
+  it offers itself to the other sites in turn. Listed brains do that too.
+- Each start draws a new id, so no grant for an earlier process is valid on it.

@@ -9,7 +9,17 @@
 #include "fleetbrain/result.h"
 #include "protocol/keys.h"
 
-// The frames between brains, as described in docs/reference/configuration.md.
+// The frames between brains. A brain opens one TCP connection to each brain that it sends to. A
+// frame's header is cleartext and little-endian: u32 body_size, u32 sender_id, u8 version, u8 type.
+// The version is 1.
+//
+// The accepting brain sends one challenge, and nothing else. The connecting brain then sends data
+// frames: a 24-byte nonce and an XChaCha20-Poly1305 ciphertext. The key derives from the cluster
+// secret, both brain ids and the challenge. The nonce ends in an increasing counter, so a replayed
+// frame is refused. Any whole frame may be lost or delayed, but frames must not be reordered.
+//
+// A joining brain instead sends one query. The reply is one data frame with the cluster's
+// configuration, or a refusal.
 namespace fleetbrain {
 
 inline constexpr std::size_t kPeerHeaderBytes = 10;

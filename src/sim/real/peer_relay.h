@@ -9,7 +9,7 @@
 namespace fleetbrain::sim {
 
 // Stands between the brains that connect to one brain and that brain's peer port, and delays or
-// drops whole frames (docs/reference/configuration.md). It belongs to the thread of its loop, and
+// drops whole frames (server/peer/peer_frame.h). It belongs to the thread of its loop, and
 // is destroyed only after the loop has stopped.
 class PeerRelay {
  public:
