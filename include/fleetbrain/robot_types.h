@@ -24,7 +24,8 @@ struct RobotOptions {
   Duration tick_period = 5ms;
   // The request rate until a brain announces its own.
   double rate_hz = 10;
-  // A chunk expires this long after its oldest sensor data, whatever a brain sends.
+  // A chunk expires this long after its oldest sensor data, whatever a brain sends. It must exceed
+  // the period of rate_hz.
   Duration horizon = 800ms;
   // A label for operators, at most 64 bytes.
   std::string access_point;
@@ -103,7 +104,7 @@ enum class PickOutcome : std::uint8_t {
   kUnknown,  // The item may have moved; an operator decides.
 };
 
-// A robot is active while it holds a task or its commanded motion is not at rest.
+// A robot is active while it has a task, or a joint's command exceeds 1% of its max_velocity.
 enum class Activity : std::uint8_t { kIdle, kActive };
 
 enum class ActivityMode : std::uint8_t { kAutomatic, kForceIdle, kForceActive };
@@ -140,7 +141,7 @@ struct TickOutput {
   // The running chunk's outputs that have a value at this tick. Empty for kFallback, and if an
   // attempt has begun or ended since the chunk's request.
   std::span<const OutputValue> outputs{};
-  // An operator holds the arm. A running chunk is then the operator's, and `brain_id` is
+  // An operator has taken the arm over. A running chunk is then the operator's, and `brain_id` is
   // meaningless.
   bool is_taken_over = false;
 
@@ -161,7 +162,7 @@ enum class SessionState : std::uint8_t {
   kNoReply,
   kRefused,    // See RobotStatus::refusal.
   kFenced,     // A newer boot of this robot exists. Permanent.
-  kTakenOver,  // An operator holds the arm.
+  kTakenOver,  // An operator controls the arm.
 };
 
 struct RobotCounters {
@@ -169,6 +170,9 @@ struct RobotCounters {
   std::uint64_t accepted_chunk_count = 0;
   std::uint64_t late_chunk_count = 0;
   std::uint64_t fenced_chunk_count = 0;
+  // Includes chunks that are far outside the joints' limits: a position beyond the range by a tenth
+  // of it (a gripper's: by all of it) plus what max_velocity covers from the chunk's start, or an
+  // arm joint's velocity above 10 times max_velocity. The limiter absorbs anything less.
   std::uint64_t invalid_chunk_count = 0;
   std::uint64_t go_local_count = 0;
   std::uint64_t owner_change_count = 0;
@@ -177,8 +181,8 @@ struct RobotCounters {
   std::uint64_t invalid_measurement_count = 0;  // Ticks.
   std::uint64_t following_error_count = 0;
   std::uint64_t loop_stall_count = 0;
-  std::uint64_t dropped_chunk_count =
-      0;  // They did not continue the plan, or were for an old scene.
+  // They did not continue the plan, or were for an old scene.
+  std::uint64_t dropped_chunk_count = 0;
   std::uint64_t interface_change_count = 0;
 };
 

@@ -37,6 +37,12 @@ struct Tensor {
   // horizon after the oldest capture time of its observation. Without one, an image ages from when
   // its data first appeared. A tensor of floats that has had noise from its start ages while it
   // repeats its data and the arm moves. RobotTime::max() keeps a tensor valid.
+  //
+  // An image is opaque data other than text, an array of kUint8 or kUint16 with two or more
+  // dimensions, or any array with two extents of at least 16. Once a tensor has been an image, an
+  // empty frame or a scalar stops the arm, unless the tensor stays valid. A list without entries,
+  // such as masks of shape (0, H, W), is not an empty frame. A camera that is absent from some
+  // observations keeps its age. A frame whose time is over 50 ms ahead is never sent.
   std::optional<RobotTime> capture_time = std::nullopt;
   // `capture_time` only says when a driver returned the data, so repeated data ages as well.
   bool is_capture_time_estimated = false;

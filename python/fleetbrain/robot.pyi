@@ -289,7 +289,9 @@ class RobotRuntime:
         Images age from this call, as do other tensors once they have had ten values in quick
         succession. Floats that have had noise from their start also age while they repeat and the
         arm moves. The rest stay valid. `capture_times_s` overrides that
-        by name: with a time of read_clock(), or with None for a tensor that stays valid.
+        by name: with a time of read_clock(), or with None for a tensor that stays valid. After
+        three different frames in quick succession, the same object with the same data keeps its
+        time.
 
         An invalid tensor raises an exception, unless valid observations have had all of these
         names. Then, as for an invalid capture time, the arm brakes and `refusal` gives the cause.

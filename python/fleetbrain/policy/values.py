@@ -180,6 +180,7 @@ class Chunk:
         `columns` names each column's joint and kind, in order; by default they are the positions of
         all joints. Other joints stop. The brain joins the actions to the committed motion within
         the joints' limits, and delays `outputs`, whose times count from the observation, with them.
+        An output of the first row applies at once.
         """
         if not 0 < rate_hz < np.inf:
             raise ValueError(f"rate_hz={rate_hz}, expected a finite positive number")
