@@ -89,10 +89,10 @@ def make_clock_environment(offset: str) -> dict[str, str]:
             "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
 
 
-def read_example(page: str, language: str) -> str:
-    """Returns the first code block in `language` of a guide."""
+def read_example(page: str, language: str, index: int = 0) -> str:
+    """Returns the code block at `index` among those in `language` of a guide."""
     text = (SOURCE_DIRECTORY / "docs/guides" / page).read_text()
-    return str(re.findall(f"```{language}\n(.*?)```", text, re.DOTALL)[0])
+    return str(re.findall(f"```{language}\n(.*?)```", text, re.DOTALL)[index])
 
 
 def read_peak_memory_mib(process_id: int) -> int:

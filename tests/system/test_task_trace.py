@@ -1,7 +1,6 @@
 """The examples of docs/guides/timings.md and docs/guides/task_trace.md."""
 
 import re
-import shlex
 import subprocess
 import sys
 from collections.abc import Callable
@@ -22,9 +21,8 @@ TASK_ID = "fleetsim-order-17"
 
 def test_time_budget_example(tmp_path: Path) -> None:
     (tmp_path / "scenarios").symlink_to(SOURCE_DIRECTORY / "scenarios")
-    output = subprocess.run(
-        ["bash", "-ec", read_example("timings.md", "sh")], cwd=tmp_path, check=True, text=True,
-        stdout=subprocess.PIPE, env={"PATH": f"{BINARY_DIRECTORY}:/usr/bin:/bin"}).stdout
+    script = read_example("timings.md", "sh").replace("build/release/bin", str(BINARY_DIRECTORY))
+    output = subprocess.check_output(["bash", "-ec", script], cwd=tmp_path, text=True)
     medians = {name: float(value) for name, value in
                re.findall(r"\| Active arms: ([^|]+) \| \d+ \| ([\d.]+) ", output)}
     assert medians["model"] > 10 and medians["uplink"] > 3 and medians["downlink"] > 3
@@ -61,11 +59,9 @@ def test_trace_follows_a_pick_through_the_loss_of_its_owner_and_its_leader(
         uplink = attempt.timings.parts["uplink"]
         assert uplink and 19 <= uplink.p50_ms <= uplink.max_ms
 
-        arguments = shlex.split(read_example("task_trace.md", "sh").replace("order-17", TASK_ID))
-        text = cluster.run_command(*arguments[1:]).stdout
+        text = cluster.run_command("task", "trace", "north", TASK_ID).stdout
         assert re.search(r"(?m)^model_versions +.*v7", text), text
         assert re.search(rf"(?m)^uplink +{uplink.p50_ms:g} ", text), text
-        exec(read_example("task_trace.md", "python").replace("order-17", TASK_ID),
-             {"client": client})
+        exec(read_example("task_trace.md", "python").replace("t1", TASK_ID), {"client": client})
         assert capsys.readouterr().out.startswith("0 picked ")
         wait_until(lambda: "downlink" in cluster.run_command("robot", "show", "north", 0).stdout)

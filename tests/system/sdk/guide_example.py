@@ -12,11 +12,16 @@ from local_cluster import BINARY_DIRECTORY, SOURCE_DIRECTORY, choose_base_port, 
 
 def run_guide_example(page_name: str, example_directory: str, directory: Path,
                       prerequisite_page: str | None = None) -> str:
-    """Returns the output of the page's first example, which runs on free ports, and with
-    `directory` in place of `example_directory`. That of `prerequisite_page` runs before it."""
+    """Runs the first example of `prerequisite_page`, and then that of `page_name`."""
     script = "".join(read_example(page, "sh") for page in (prerequisite_page, page_name) if page)
+    return run_script(script, example_directory, directory)
+
+
+def run_script(script: str, example_directory: str, directory: Path) -> str:
+    """Returns the output of `script`, which runs on free ports, and with `directory` in place of
+    `example_directory`."""
     base_port = choose_base_port()
-    script = re.sub(r"\b740([01])\b", lambda match: str(base_port + int(match[1])), script)
+    script = re.sub(r"\b740([012])\b", lambda match: str(base_port + int(match[1])), script)
     script = script.replace("$PWD/build/release", str(BINARY_DIRECTORY.parent))
     script = script.replace(example_directory, str(directory / "cluster"))
     output_path, log_path = directory / "output.txt", directory / "log.txt"

@@ -45,9 +45,9 @@ def get_robot(cluster: LocalCluster) -> Any:
 
 
 def test_guide_example_picks_with_two_models(tmp_path: Path) -> None:
-    output = run_guide_example("pools.md", "/tmp/pools", tmp_path)
-    assert re.search(r"Z +0 +\d+ +t0\b", output) and re.search(r"Z +1 +\d+ +t1\b", output), output
-    assert re.search(r"main +learned +1 +1 ", output), output
+    output = run_guide_example("pools.md", "/tmp/arm", tmp_path, "robot_integration.md")
+    assert re.search(r"Z +0 +\d+ +t1\b", output) and re.search(r"Z +1 +\d+ +t2\b", output), output
+    assert re.search(r"north +learned +1 +1 ", output), output
 
 
 def test_robot_fails_over_only_within_its_pool(cluster: LocalCluster) -> None:

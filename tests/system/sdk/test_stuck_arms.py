@@ -54,7 +54,7 @@ def create_client(cluster: LocalCluster) -> Client:
 
 def test_stuck_arm_is_reported_and_paused(browser: Any, cluster: LocalCluster) -> None:
     list_command, pause_command, resume_command = (
-        shlex.split(line)[1:] for line in read_example("stuck_arms.md", "sh").splitlines())
+        shlex.split(line)[1:] for line in read_example("stuck_arms.md", "sh", 1).splitlines())
     with run_arm(cluster) as arm:
         for index in range(10):
             cluster.run_command("task", "submit", "north", index)
@@ -92,10 +92,13 @@ def move_until(takeover: Takeover, positions: dict[str, float], **options: Any) 
     return wait_until(find_arrival)
 
 
-def test_takeover_example(cluster: LocalCluster, capsys: pytest.CaptureFixture[str]) -> None:
+def test_takeover_example(cluster: LocalCluster, capsys: pytest.CaptureFixture[str],
+                          monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.chdir(cluster.directory)
+    example = read_example("stuck_arms.md", "python")
     with run_arm(cluster) as arm, create_client(cluster) as client:
         wait_until(lambda: arm.runtime.get_status().state == SessionState.CLOUD)
-        exec(read_example("stuck_arms.md", "python"), {"client": client})
+        exec(example.replace("http://127.0.0.1:7402", cluster.get_api_url()), {})
         assert "['scene']" in capsys.readouterr().out
         client.submit_task("a")
         wait_until(lambda: client.get_task("a").state == "picked")

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from arm_driver import list_picked_tasks, run_until, run_until_saved, start_runtime, submit_task
 from fleetbrain.robot import PickState
-from local_cluster import SOURCE_DIRECTORY, LocalCluster
+from local_cluster import LocalCluster, read_example
 from test_policy_adapters import (  # noqa: F401 (weights_path is a fixture)
     LEARNED_POLICY_DIRECTORY, configure_policy, weights_path)
 from toy_arm import ToyArm
@@ -16,8 +16,7 @@ from toy_arm import ToyArm
 def test_two_stage_model_picks_through_a_failover(
         create_cluster: Callable[..., LocalCluster], weights_path: Path) -> None:  # noqa: F811
     cluster = create_cluster()
-    guide = (SOURCE_DIRECTORY / "docs/guides/worker_caches.md").read_text()
-    cache_table = re.findall(r"```toml\n(.*?)```", guide, re.DOTALL)[0]
+    cache_table = re.findall(r"(?s)<<END\n(.*)END", read_example("worker_caches.md", "sh"))[0]
     command = ["/usr/bin/python3", "-B", str(LEARNED_POLICY_DIRECTORY / "two_stage_policy.py"),
                str(weights_path)]
     configure_policy(cluster, "python",
