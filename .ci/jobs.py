@@ -1,4 +1,4 @@
-"""The jobs of each stage of CI; see docs/design/testing.md."""
+"""The jobs of each stage of CI; see .ci/README.md."""
 
 import json
 import re
