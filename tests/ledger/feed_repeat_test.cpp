@@ -72,6 +72,16 @@ TEST_F(FeedRepeatTest, LaterCursorGetsAResolvedPickWithTheMark) {
   EXPECT_THAT(list_picks(cursor), ElementsAre(Pair("a", true), Pair("c", false)));
 }
 
+// The later attempt finds no item, and the operator sees the one that the erased attempt has moved.
+TEST_F(FeedRepeatTest, ResolutionOfAnAttemptAfterTheRestoreIsMarked) {
+  pick_task("b");
+  pick_task("last");
+  const proto::FeedCursor cursor = read_to_end();
+  restore_and_resolve();
+  resolve_new_task("b", TASK_STATE_PICKED);
+  EXPECT_THAT(list_picks(cursor), ElementsAre(Pair("a", true), Pair("b", true)));
+}
+
 TEST_F(FeedRepeatTest, OnlyAReportWithoutAPositionIsMarked) {
   const Outcome read_pick = pick_task("read");
   const proto::FeedCursor cursor = read_to_end();

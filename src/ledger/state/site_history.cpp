@@ -33,10 +33,10 @@ bool may_have_read_pick(const proto::FeedCursor& consumer, const proto::Pick& pi
     const auto is_known_position = [&](const proto::FeedCursor& position) {
       return position.generation() == erased.generation() && position.sequence() != 0;
     };
-    // The resolution of a restored task has no robot, and stands for any earlier attempt.
+    // An operator judges the item, so a resolution stands for any earlier attempt.
     return is_feed_position(erased) && !is_known_position(pick.cursor()) &&
            std::ranges::none_of(pick.erased_cursors(), is_known_position) &&
-           (!pick.has_robot_id() ||
+           (pick.is_resolved_by_operator() ||
             kAttemptSeries.get_generation(pick.attempt()) <= erased.generation());
   });
 }
