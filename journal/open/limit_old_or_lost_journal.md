@@ -12,14 +12,13 @@ ledger, which may be unreachable. Each row has equal inputs and needs opposite c
 
 The runtime follows the journal where the width agrees with it, and [never closes fingers that are wider](../bugs/0.5.0/bug_restart_closes_wider_fingers.md). Likewise, a wrong width in the very first
 measurement, other than a declared sensor's 0, equals that of fingers that were moved by hand.
-`RestartKnownIssueTest` shows the first row. Under 0.4.0, fuzzer seed 900005260 showed a closing by under 10%: its simulated fingers open at a power-off, and the
-first command returns them by 3.4 mm, which gives a `position_jump_ratio` of 1.137.
+`RestartKnownIssueTest` shows the first row.
 
-Seed 7101229, with the retention and takeover stages forced on, shows the same in 0.5.0. The power-off comes 3.2 mm into a closing, and the simulator opens the empty
-fingers to 80 mm. Each later boot measures 80 mm, within the sensor's error of the record, and repeats the journal's 76.8 mm. Following the measurement would release
-an item of that width. The simulator does not count the step while the attempt is interrupted. It counts it at a second restart, 0.17 s later, when the attempt has been
-settled and the record still has the grip: a ratio of 1.071. That excuse was not widened. Two ratios of 1.3 and 1.5 after a boot, from an intermediate build with
-two radios, did not recur in 25 seeds of each of five kept scenarios, so their cause is not confirmed.
+**A restart in the first millimetres of a closing** finds a command of 76 mm and a width of 80 mm, whether the fingers hold an item of that width or were opened again.
+The runtime repeats the command, because following the measurement would release the item. The attempt is then interrupted, and the simulator does not count that step.
+Seed 7101229 repeated it at a second restart, after the attempt had ended, with a ratio of 1.071. That cause is [fixed](../bugs/0.5.0/bug_journal_keeps_width_of_absent_item.md).
+Seeds 900005260 (under 0.4.0) and 7103218 had ratios of 1.14 and 1.17 from such a return too.
+Two ratios of 1.3 and 1.5 after a boot, from an intermediate build with two radios, did not recur in 25 seeds of each of five kept scenarios, so their cause is not confirmed.
 
 **A restart within the sensor's latency of an opening** measures a width below the journal's command, as after a closing that the journal has missed.
 The runtime follows the measurement, because the wider command would drop that closing's item. The fingers return to a width that they have passed while opening.

@@ -25,6 +25,8 @@ TICK_CODE void GripHistory::update_widths(double measured_width, double commande
   } else if (!detector.is_closing() && !detector.has_contact() &&
              std::abs(measured_width - commanded_width) <= detector.get_resolution()) {
     rest_width_ = measured_width;
+    // No wider item is between fingers that rest at their command.
+    item_width_ = std::min(item_width_, measured_width);
   }
   const bool is_wider = measured_width > item_width_ + detector.get_resolution();
   widening_duration_ = is_wider ? widening_duration_ + tick_period_ : 0ns;

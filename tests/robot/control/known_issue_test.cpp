@@ -57,6 +57,8 @@ TEST_F(GripKnownIssueTest, WideningOfEmptyFingersSpendsThePermit) {
 
 class RestartWidthTest : public GripKnownIssueTest {
  protected:
+  using GripKnownIssueTest::GripKnownIssueTest;
+
   // Returns the command after a restart, before which the fingers were moved to `width`.
   double restart_at_width(double width) {
     model.width = model.sample.width = width;
@@ -93,6 +95,30 @@ TEST_F(RestartWidthTest, OldJournalDoesNotCloseTheFingers) {
   const double width = restart_at_width(0.06);
   EXPECT_NEAR(width, 0.06, 1e-4);
   EXPECT_TRUE(cluster.run_until(PickState::kInterrupted));
+}
+
+class MeasuredRestartWidthTest : public RestartWidthTest {
+ protected:
+  MeasuredRestartWidthTest() : RestartWidthTest({GripSensorType::kWidth}) {}
+};
+
+TEST_F(MeasuredRestartWidthTest, ClosingThatARestartHasCompletedIsNotRepeated) {
+  model.servo_gain = 0;  // The journal has the command before the fingers have followed it.
+  ASSERT_NEAR(move_gripper(0.076), 0.076, 1e-4);
+  ASSERT_NEAR(restart_at_width(kOpenWidth), 0.076, 1e-4);
+  model.servo_gain = 1;
+  ASSERT_TRUE(cluster.get_core().settle_attempt(PickOutcome::kUnknown));
+  cluster.run_for(500ms);
+  EXPECT_NEAR(restart_at_width(kOpenWidth), kOpenWidth, 1e-4);
+}
+
+TEST_F(MeasuredRestartWidthTest, FingersOpenedToTheWidthOfALostItemStayOpen) {
+  model.item = {.width = 0.04};
+  ASSERT_NEAR(move_gripper(0.02), 0.02, 1e-4);
+  cluster.run_for(1s);
+  model.item.reset();
+  cluster.run_for(1s);
+  EXPECT_NEAR(restart_at_width(0.04), 0.04, 1e-4);
 }
 
 // See journal/open/limit_old_or_lost_journal.md.
