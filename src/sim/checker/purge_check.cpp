@@ -15,13 +15,17 @@ bool has_purge_before(const TaskEvents& task, Duration time) {
 
 // A task that closed under a slow clock expires earlier by that clock's error.
 Duration get_expiry_time(const RunContext& context, const PurgeEvent& purge) {
-  std::map<std::uint32_t, Duration> lags;  // By brain.
-  Duration max_lag{};
+  std::multimap<Duration, const AppliedFault*> jumps;  // By start time.
   for (const AppliedFault& applied : context.faults) {
     if (applied.fault->kind == FaultKind::kClockJump && applied.interval.start <= purge.time) {
-      for (const std::uint32_t brain : applied.brains) {
-        max_lag = std::max(max_lag, lags[brain] -= applied.fault->offset);
-      }
+      jumps.emplace(applied.interval.start, &applied);
+    }
+  }
+  std::map<std::uint32_t, Duration> lags;  // By brain.
+  Duration max_lag{};
+  for (const auto& [time, jump] : jumps) {
+    for (const std::uint32_t brain : jump->brains) {
+      max_lag = std::max(max_lag, lags[brain] -= jump->fault->offset);
     }
   }
   return purge.expiry_time + max_lag;

@@ -69,6 +69,24 @@ TEST_F(PurgeTest, UnexpiredTaskIsPurged) {
   EXPECT_THAT(list_violations(), testing::Contains(testing::HasSubstr("listed as expired")));
 }
 
+TEST_F(PurgeTest, ClockJumpsApplyInTheOrderOfTheirTimes) {
+  add_fault({.kind = FaultKind::kClockJump, .offset = 1h}, 3s, 3s, {0});
+  add_fault({.kind = FaultKind::kClockJump, .offset = -1h}, 1s, 1s, {0});
+  add_purge(/*expiry_time=*/1500ms);
+  add_final_state("t", TaskState::kMissing);
+  add_final_feed(1);
+  expect_no_violation();
+}
+
+TEST_F(PurgeTest, ClockThatWasOnlyFastExcusesNoPurge) {
+  add_fault({.kind = FaultKind::kClockJump, .offset = -1h}, 3s, 3s, {0});
+  add_fault({.kind = FaultKind::kClockJump, .offset = 1h}, 1s, 1s, {0});
+  add_purge(/*expiry_time=*/1500ms);
+  add_final_state("t", TaskState::kMissing);
+  add_final_feed(1);
+  expect_violation_among_others("listed as expired");
+}
+
 TEST_F(PurgeTest, UnexpiredPickLeavesTheFeed) {
   add_submit(3s, "recent", SubmitResult::kCreated);
   add_pick(3500ms, "recent", 1);
