@@ -4,3 +4,4 @@
 - **Cause:** a chunk that is sent again after its start time names itself as its parent. The replay looked for that parent's state, found none, and called the policy with an empty one. The brain had used the previous chunk's.
   The exchange was marked as not exact.
 - **Fix:** for such a chunk the replay takes the parent from its own copy of the plan. The exchange is still marked as not exact. All three such exchanges of the failed run's last 16 now have the brain's state.
+- **Test:** `InputReplayerTest.ResentChunkGetsTheStateOfItsPlansParent`.

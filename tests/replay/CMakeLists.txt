@@ -1,0 +1,1 @@
+fleetbrain_add_test(replay fleetbrain::replay)
