@@ -7,6 +7,7 @@
 #include <set>
 
 #include "sim/scenario/scenario_file.h"
+#include "sim/scenario/task_zones.h"
 #include "sim/virtual/brain_pool.h"
 #include "sim/virtual/fleet.h"
 #include "sim/virtual/thread_pool.h"
@@ -136,6 +137,7 @@ class Simulation {
     Duration end_time = get_time() + scenario_.drain;
     const Duration max_end_time = end_time + kMaxDrainExtension;
     const bool requires_recovery = scenario_.virtual_time.requires_full_recovery;
+    const bool has_zones = find_zone(scenario_, /*site=*/0, /*robot_id=*/0).has_value();
     std::string unrecovered_part;
     // A robot that recovers can requeue a task, so only a later status shows the end of the drain.
     Duration unrecovered_time{};
@@ -150,7 +152,7 @@ class Simulation {
         trial_wait = {};
       }
       unrecovered_part = requires_recovery ? describe_unrecovered_part() : "";
-      if (scenario_.tasks.zone_count > 0 && unrecovered_part == kOpenTaskDescription) {
+      if (has_zones && unrecovered_part == kOpenTaskDescription) {
         trial_wait = kMaxTrialInterval;
       }
       unrecovered_time =
