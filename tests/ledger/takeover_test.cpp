@@ -91,6 +91,27 @@ TEST_F(TakeoverTest, LateCopyOfAnEndedSessionTakesNoRobot) {
   EXPECT_EQ(change_takeover(TakeoverRequest::ACTION_START, "c"), LedgerResponse::STATUS_OK);
 }
 
+TEST_F(TakeoverTest, SessionThatEndsBeforeItsDelayedStartTakesNoRobot) {
+  ASSERT_EQ(change_takeover(TakeoverRequest::ACTION_END, "a"), LedgerResponse::STATUS_OK);
+  site.crash_leader();
+  EXPECT_EQ(change_takeover(TakeoverRequest::ACTION_START, "a"), LedgerResponse::STATUS_CONFLICT);
+  EXPECT_FALSE(get_robot(1).has_takeover());
+}
+
+TEST_F(TakeoverTest, SessionThatEndsBeforeItsDelayedStartReplacesNoOther) {
+  ASSERT_EQ(change_takeover(TakeoverRequest::ACTION_END, "a"), LedgerResponse::STATUS_OK);
+  const std::uint64_t epoch = start_takeover("holder");
+  // Repetitions must not push "a" out of the list.
+  for (int index = 0; index < 10; ++index) {
+    EXPECT_EQ(change_takeover(TakeoverRequest::ACTION_END, "b"), LedgerResponse::STATUS_CONFLICT);
+  }
+  for (const char* session : {"a", "b"}) {
+    EXPECT_EQ(change_takeover(TakeoverRequest::ACTION_REPLACE, session),
+              LedgerResponse::STATUS_CONFLICT);
+  }
+  EXPECT_EQ(start_takeover("holder"), epoch);
+}
+
 TEST_F(TakeoverTest, OnlyTheNewestSessionSteers) {
   const std::uint64_t epoch = start_takeover("a");
   EXPECT_EQ(start_takeover("a"), epoch);

@@ -46,12 +46,12 @@ void allocate_epochs(proto::RobotRecord& robot, const proto::LeaseChange& change
 }
 
 // A delayed copy of a session's first request must not take the robot again.
-void record_ended_session(proto::RobotRecord& robot) {
+void add_ended_session(proto::RobotRecord& robot, const std::string& session) {
   constexpr int kMaxEndedSessionCount = 4;
-  if (robot.takeover().session().empty()) {
+  if (session.empty() || std::ranges::count(robot.ended_takeover_sessions(), session) > 0) {
     return;
   }
-  robot.add_ended_takeover_sessions(robot.takeover().session());
+  robot.add_ended_takeover_sessions(session);
   if (robot.ended_takeover_sessions_size() > kMaxEndedSessionCount) {
     robot.mutable_ended_takeover_sessions()->DeleteSubrange(0, 1);
   }
@@ -314,7 +314,7 @@ void RobotRegistry::start_takeover(const proto::TakeoverRequest& request, std::u
                                    std::int64_t time_ms) {
   const RobotId robot_id{request.robot_id()};
   proto::RobotRecord& robot = modify_robot(robot_id);
-  record_ended_session(robot);
+  add_ended_session(robot, robot.takeover().session());
   allocate_takeover_epoch(robot, generation);
   robot.mutable_takeover()->set_session(request.session());
   robot.mutable_takeover()->set_operator_name(request.operator_name());
@@ -324,8 +324,13 @@ void RobotRegistry::start_takeover(const proto::TakeoverRequest& request, std::u
 
 void RobotRegistry::end_takeover(RobotId robot_id) {
   proto::RobotRecord& robot = modify_robot(robot_id);
-  record_ended_session(robot);
+  add_ended_session(robot, robot.takeover().session());
   robot.clear_takeover();
+  write_robot(robot_id);
+}
+
+void RobotRegistry::record_ended_session(RobotId robot_id, const std::string& session) {
+  add_ended_session(modify_robot(robot_id), session);
   write_robot(robot_id);
 }
 

@@ -80,6 +80,7 @@ class RobotRegistry {
   void start_takeover(const proto::TakeoverRequest& request, std::uint32_t generation,
                       std::int64_t time_ms);
   void end_takeover(RobotId robot_id);
+  void record_ended_session(RobotId robot_id, const std::string& session);
   void count_permit(RobotId robot_id, std::uint64_t acknowledged_pick_count);
   // `time_ms` is 0 before version 4.
   void count_failed_grasp(RobotId robot_id, std::int64_t time_ms);

@@ -33,6 +33,9 @@ proto::LedgerResponse change_takeover(const TaskTransaction& transaction,
   if (!robots.get_robots().contains(robot_id)) {
     return make_robot_not_found_response(robot_id);
   }
+  if (request.action() == proto::TakeoverRequest::ACTION_END) {
+    robots.record_ended_session(robot_id, request.session());  // Its start can still be in transit.
+  }
   const proto::RobotRecord& robot = robots.get_robot(robot_id);
   const bool is_held_by_other = robot.has_takeover() && !request.session().empty() &&
                                 robot.takeover().session() != request.session();
