@@ -1,8 +1,8 @@
 """An `enroll` that loses against a `disable` must get 409 (SEC-7), and must leave no audit entry
 (SEC-10).
 
-docs/operations/access.md: the entry is written "in the same commit as the action, so neither exists
-without the other". For each of 150 enrolled robots, one client sends `disable` and another
+docs/operations/access.md: the entry is in the same commit as its action, so neither exists
+without the other. For each of 150 enrolled robots, one client sends `disable` and another
 `enroll`, both with key_generation=0. The robot always ends disabled, so its last audit entry must
 be robot.disable. Control: the `enroll` is sent after the response to the `disable`.
 """

@@ -1,8 +1,8 @@
 """Arms must return to cloud control after a brain with a host name changes its address (OPS-27,
 OPS-28, B4).
 
-docs/operations/operations.md: "If the brain's addresses have a host name, stop it, change the
-name's record, and start it." The case does that for each brain of a small pool in turn.
+docs/operations/operations.md, "Change a brain's address": stop the brain, change the DNS
+record, and start it. The case does that for each brain of a small pool in turn.
 CASE_BRAIN_COUNT selects 1 or 2 brains (default 2). It runs in a private mount namespace with its
 own /etc/hosts, so it needs `unshare`. Control: each brain is stopped and started, and its record
 stays.

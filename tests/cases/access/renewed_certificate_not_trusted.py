@@ -1,7 +1,7 @@
 """Clients that follow the documented certificate renewal must keep their access (OPS-24,
 docs/operations/operations.md).
 
-The guide says: "Append the new certificate to each client's trusted file", replace tls.crt and
+The steps are to append the new certificate to each client's trusted file, replace tls.crt and
 tls.key, and reload. The new pair comes from `fleetbrain init` in a scratch directory, the product's
 only way to create one. The brain listens on the wildcard address, so that its API uses TLS.
 Control: the client's trusted file gets the new certificate in place of the old one.

@@ -2,7 +2,7 @@
 their start.
 
 That includes the entries saved while the command retries a brain that restarts (B9, TASK-19 to
-TASK-21, API-2; docs/reference/api.md: "Retry with a cursor, not with `end`"). A command that exits
+TASK-21, API-2; docs/reference/api.md: retry with a cursor, never with `end`). A command that exits
 with an error instead is also right. CASE_CONTROL=1 does not restart the brain.
 """
 

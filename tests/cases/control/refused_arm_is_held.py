@@ -1,8 +1,8 @@
 """An arm that restarts without a tensor that the policy needs must not be held, and must not use up
 tasks.
 
-docs/guides/idle_arms.md, "Wrong tensors": "The policy runs once on a new arm's first observation,
-unless other requests are queued. An arm that it refuses is not held". CTL-10: only a robot under
+docs/guides/idle_arms.md, "Tensors": the policy runs once on a new arm's first observation,
+and an arm that it refuses is not held. CTL-10: only a robot under
 cloud control gets a task. With idle = "hold", the only arm of an idle brain restarts without its
 camera. Three tasks are then submitted. They must stay queued, or at least not end as failed.
 Control input: the arm lacks the camera at its first boot too.

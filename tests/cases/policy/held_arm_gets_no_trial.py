@@ -1,8 +1,8 @@
 """With idle = "hold", a healthy arm that has lost a bad task must get its trial, and keep working.
 
-P8, POL-9, and docs/guides/policies.md: "If the robot had a task, it gets one trial as soon as it
-has lost it." One brain with three workers, so no quarantine is relayed. Two bad tasks arrive 10 s
-apart. Control input: idle = "run".
+P8, POL-9, and docs/guides/policies.md, "Failures": a robot gets one trial as soon as it
+has lost its task. One brain with three workers, so no quarantine is relayed. Two bad tasks arrive
+10 s apart. Control input: idle = "run".
 """
 
 from case_harness import IS_CONTROL

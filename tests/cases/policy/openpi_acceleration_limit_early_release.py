@@ -1,7 +1,7 @@
 """An acceleration limit must delay the gripper as a velocity limit does (POL-11, POL-12).
 
-docs/guides/policies.md: "Time that an arm joint's velocity or acceleration limit costs delays all
-joints, grippers included, whether they open or close." Every row has the destination, 0.14 rad
+docs/guides/policies.md: if a joint's limits delay the actions, all joints wait. That includes
+grippers, whether they open or close. Every row has the destination, 0.14 rad
 away, and an open gripper. The shoulder has the limits of a Franka arm. The item is 5 mm wider than
 the grip.
 

@@ -1,7 +1,7 @@
 """An openpi server that answers every input with NaN is no usable worker: its arms must move to
 healthy brains.
 
-POL-6, CTL-16, P8, and docs/guides/policies.md: a policy that "fails on the example input too" is
+POL-6, CTL-16, P8, and docs/guides/policies.md: a policy that fails on the example input too is
 replaced, and the brain's robots move to their standbys. One of three servers starts to return NaN,
 also for the blank observation. Good tasks must still be picked. Control input: the same fault in a
 Python policy.

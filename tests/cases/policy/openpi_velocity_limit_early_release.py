@@ -1,6 +1,6 @@
 """A velocity limit must delay the opening of the gripper as it delays the closing (POL-11, POL-12).
 
-docs/guides/policies.md: the time that the limit costs "delays all joints, grippers included". Every
+docs/guides/policies.md: the time that the limit costs delays all joints, grippers included. Every
 row has the destination, 0.5 rad away, and an open gripper. Control input: the first row stays
 closed.
 """

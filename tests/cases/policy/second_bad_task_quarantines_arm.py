@@ -1,9 +1,9 @@
 """A healthy arm that gets two bad tasks, with good picks in between, must work again once it has
 lost the second.
 
-P8, POL-9, and docs/guides/policies.md: "If the robot had a task, it gets one trial as soon as it
-has lost it." The payload of a bad task makes the policy exit. Default settings, 5 brains. Control
-input: no first bad task.
+P8, POL-9, and docs/guides/policies.md, "Failures": a robot gets one trial as soon as it
+has lost its task. The payload of a bad task makes the policy exit. Default settings, 5 brains.
+Control input: no first bad task.
 """
 
 from case_harness import IS_CONTROL, require_condition

@@ -1,6 +1,6 @@
 """A restore must repeat a resolution as failed of a task that a late report had reopened.
 
-docs/operations/ledger_operations.md: "`picked` and `failed` are repeated from the records". An arm
+docs/operations/ledger_operations.md: `picked` and `failed` are repeated from the records. An arm
 moves a task's item after a backup, and loses power. After the restore, the operator cancels the
 task, accepts the arm as unreported, and takes a new backup. The arm returns and reports an unknown
 outcome, and the operator resolves the doubt as failed. The new backup is then restored, and the arm

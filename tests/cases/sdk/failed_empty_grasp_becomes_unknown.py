@@ -1,8 +1,8 @@
 """FAILED for empty fingers at rest must queue the task again (SDK-22, docs/guides/picks.md).
 
 The gripper declares no sensor. Its finger pads meet at a measured width of 2 mm, with a command of
-0. The controller reports FAILED 300 ms after the command has stopped. docs/guides/picks.md gives
-UNKNOWN only "if the command has reached a new narrowest width of its grasp in the last 100 ms".
+0. The controller reports FAILED 300 ms after the command has stopped. FAILED becomes UNKNOWN only
+during a closing: if the command has reached a new narrowest width of its grasp in the last 100 ms.
 
 Control input: the pads meet at 1 mm.
 """

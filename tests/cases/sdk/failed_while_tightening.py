@@ -1,7 +1,7 @@
 """report_outcome(FAILED) while the fingers tighten on an item must become `unknown` (SDK-22).
 
-docs/guides/picks.md: "After it they cannot tighten on whatever they touch; if they are tightening
-at that moment, the runtime reports kUnknown instead." The controller reports FAILED when the
+docs/guides/picks.md: during a closing, kFailed becomes kUnknown, unless a sensor shows empty
+fingers. The controller reports FAILED when the
 command is 8 mm inside a 50 mm item and still closing, once for each kind of sensor. The task must
 not be queued again while the command goes on to tighten.
 

@@ -1,8 +1,8 @@
 """reset_motion must not close a gripper whose width is declared to be no measurement (SDK-17,
 SDK-3).
 
-docs/guides/picks.md says of GripSensorType.NONE: "The width is no measurement ... the width is
-ignored". The driver has no encoder, and passes 0 as the width. The policy holds the fingers open at
+docs/guides/picks.md: GripSensorType.NONE declares that the width is not a measurement, so it is
+ignored. The driver has no encoder, and passes 0 as the width. The policy holds the fingers open at
 80 mm. There is a task, but no permit. After reset_motion the gripper's command must stay at 80 mm.
 The same holds for HOLDING_SIGNAL with resolution=0, which declares no measured width.
 

@@ -2,7 +2,7 @@
 
 The gripper declares HOLDING_SIGNAL and a measured width. The controller reports UNKNOWN while it
 holds a rigid 40 mm item, and restarts twice. After each start, the driver's first signal arrives
-in the third tick; docs/guides/picks.md: "Until the first call, the default rules apply".
+in the third tick. Until then, the rules of an undeclared sensor apply.
 
 Control input: the signal arrives before the first tick.
 """
