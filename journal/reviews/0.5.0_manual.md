@@ -6,12 +6,12 @@ A model that did not write the pages reviewed them at b1304127. No person has.
 pages on the audit, CI and planted bugs. The guides were compared, but their examples were not run in this review.
 
 **Compared by a script:** each identifier of an old page with the new manual, and each identifier of the new manual with the source. The scenario
-defaults were compared with the `scenario.toml` of a run, and the report's keys with their page. All agree. Constants of the API, consensus, retries and
+defaults were compared with the `scenario.toml` of a run, and the report's keys with their page; those agree. Constants of the API, consensus, retries and
 logs were sampled from the source. The checker's rules were compared with the old page, not with the checker.
 
 ## Procedures
 
-Each brain had its own address and copy of the files, in a network namespace, with HTTPS. Two toy arms worked throughout.
+Each brain had its own address and copy of the files, in a network namespace, with HTTPS. Two toy arms ran beside them.
 Signals replaced systemd, and `tar` replaced `ssh`. Each procedure ran once, and a task was picked after each group.
 
 | Group | Steps that ran |
