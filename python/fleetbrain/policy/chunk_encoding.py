@@ -45,9 +45,12 @@ def describe_waypoints(step_s: float, row_count: int, has_velocities: bool) -> s
     return json.dumps((step_s, row_count, has_velocities))
 
 
+def describe_error(error: Exception) -> str:
+    return f"{type(error).__name__}: {error}"[:MAX_ERROR_LENGTH].encode(errors="replace").decode()
+
+
 def encode_error(error: Exception, has_raised: bool) -> EncodedChunk:
-    text = f"{type(error).__name__}: {error}"[:MAX_ERROR_LENGTH]
-    return EncodedChunk(None, b"", text.encode(errors="replace").decode(), has_raised)
+    return EncodedChunk(None, b"", describe_error(error), has_raised)
 
 
 class ChunkEncoder:

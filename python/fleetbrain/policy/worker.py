@@ -19,7 +19,8 @@ import numpy as np
 
 from fleetbrain.policy import protocol
 from fleetbrain.policy.caches import CacheStore, FreeFunction, RefreshFunction
-from fleetbrain.policy.chunk_encoding import ChunkEncoder, EncodedChunk, encode_error
+from fleetbrain.policy.chunk_encoding import (
+    ChunkEncoder, EncodedChunk, describe_error, encode_error)
 from fleetbrain.policy.values import Batch, Chunk, Joint, Observation, Plan, Purpose, Task
 
 PolicyFunction = Callable[[Batch], Sequence[Chunk | None]]
@@ -283,6 +284,8 @@ def serve_policy(compute_chunks: PolicyFunction, example_tensors: Mapping[str, A
                 del request, chunks
         except protocol.ConnectionClosedError:
             return
-        except Exception:
-            connection.send_reply({"error": traceback.format_exc(limit=-3)})
+        except Exception as error:
+            # A rollout's stop reason keeps only the start of this text.
+            connection.send_reply(
+                {"error": f"{describe_error(error)}\n{traceback.format_exc(limit=-3)}"})
             raise

@@ -112,6 +112,23 @@ versions.v2.python.command = ["false"]
     assert count_brains(cluster) == {"v1": 3}
 
 
+def test_stop_reason_names_the_exception_of_a_failed_warm_up(
+        create_cluster: Callable[..., LocalCluster]) -> None:
+    cluster = create_cluster()
+    program = "from fleetbrain.policy import *; serve_policy(lambda b: [{}] * len(b))"
+    oversized_chunk = "Chunk(b[0].committed_positions[-1:], 0.05, state=bytes(20000))"
+    cluster.edit_config('kind = "simulated"', f"""kind = "python"
+version = "v1"
+python.command = ["{sys.executable}", "-c", "{program.format(None)}"]
+versions.v2.python.command = ["{sys.executable}", "-c", "{program.format(oversized_chunk)}"]
+""")
+    cluster.bootstrap_brains()
+    cluster.start_brains()
+    wait_until(lambda: count_brains(cluster) == {"v1": 3})
+    result = cluster.run_command("model", "rollout", "v2", *ROLLOUT_OPTIONS, expected_status=1)
+    assert "ValueError: Chunk.state has 20000 bytes, expected at most 16384" in result.stderr
+
+
 def test_wrong_request_is_explained_and_changes_nothing(cluster: LocalCluster) -> None:
     for arguments, expected in (
             (["rollout", "v3"], "does not declare version v3; it has: crashing, v1, v2"),
