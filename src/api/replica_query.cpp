@@ -79,8 +79,10 @@ const proto::ReplicaReport* ReplicaQueryResult::find_newest_report() const {
     // Any replica that has seen an election is preferred to a backup that has never served.
     const bool has_seen_election =
         report->term() > kTermSeries.get_next_number(0, report->generation());
-    return std::tuple(report->last_index() > 0, has_seen_election, report->term(),
-                      report->role() == "leader", report->last_index());
+    // Terms order one history only: a reinstated one serves in lower terms than its rival's.
+    const bool is_leader = report->role() == "leader";
+    return std::tuple(is_leader && report->is_healthy(), report->last_index() > 0,
+                      has_seen_election, report->term(), is_leader, report->last_index());
   });
   return newest == reports.end() ? nullptr : *newest;
 }

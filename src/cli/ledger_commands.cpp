@@ -272,9 +272,8 @@ void add_backup_commands(const SiteCommandGroup<LedgerArguments>& group,
   restore.add_option("--generation", arguments.generation,
                      "A lower bound for the new generation, which is otherwise the Unix time");
 
-  CLI::App& reinstate =
-      group.add_command("reinstate", "Make a quarantined store a stopped brain's replica again",
-                        run_ledger_reinstate);
+  CLI::App& reinstate = group.add_command(
+      "reinstate", "Make a set-aside store a stopped brain's replica again", run_ledger_reinstate);
   reinstate.add_option("store", arguments.store_number, "Its number in `ledger status`")
       ->required();
   add_stopped_brain_options(reinstate, arguments);
@@ -313,7 +312,7 @@ void add_ledger_commands(CLI::App& app, const GlobalOptions& options) {
                    run_force_recover)
       .add_flag("--accept-data-loss", arguments.accepts_data_loss,
                 "Accept the loss of what only the missing replicas hold");
-  group.add_command("choose", "Keep one of two histories, and quarantine the other", run_choose)
+  group.add_command("choose", "Keep one of two histories, and set the other aside", run_choose)
       .add_option("generation", arguments.generation, "That of its replicas in `ledger status`")
       ->required();
   group
