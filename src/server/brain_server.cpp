@@ -410,6 +410,10 @@ Result<> serve_brain(const BrainOptions& options, const ConfigSource& source, Se
 }
 
 Result<> run_joined_brain(BrainOptions options) {
+  // BrainServer replaces these. Process 1 of a container ignores a signal that has no handler.
+  for (const int signal_number : {SIGTERM, SIGINT}) {
+    std::signal(signal_number, [](int) { std::_Exit(EXIT_SUCCESS); });
+  }
   auto joined = join_cluster(options.config_path, *options.join);
   RETURN_IF_ERROR(joined);
   BrainConfig& brain = joined->brain;

@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <algorithm>
 #include <thread>
+#include <utility>
 
 #include "config/cluster_secret_file.h"
 #include "config/secrets.h"
@@ -16,7 +18,6 @@ namespace fleetbrain {
 namespace {
 
 constexpr Duration kQueryTimeout = 3s;
-constexpr Duration kJoinTimeout = 10s;
 constexpr Duration kJoinRetryInterval = 250ms;
 constexpr std::uint16_t kDefaultPeerPort = 7401;  // That of `fleetbrain init`.
 
@@ -50,9 +51,11 @@ PeerQueryResult query_host(const std::string& host, BrainId brain_id,
   return result;
 }
 
+// Has no deadline: an autoscaler can start a brain in a zone whose WAN is down.
 Result<PeerQueryResult> query_hosts(const std::vector<std::string>& hosts, BrainId brain_id,
                                     const ClusterSecrets& secrets) {
-  for (const BrainTime deadline = read_brain_clock() + kJoinTimeout;;) {
+  std::string logged_error;
+  for (Duration delay = kJoinRetryInterval;; delay = std::min(2 * delay, kClusterPollInterval)) {
     std::vector<std::string> errors;
     bool is_refused = false;
     for (const std::string& host : hosts) {
@@ -63,11 +66,15 @@ Result<PeerQueryResult> query_hosts(const std::vector<std::string>& hosts, Brain
       is_refused |= result.status == PeerQueryResult::Status::kRefused;
       errors.push_back(fmt::format("{}: {}", host, result.text));
     }
-    if (is_refused || read_brain_clock() >= deadline) {
-      return Error{fmt::format("cannot join {}{}", fmt::join(errors, "; "),
-                               is_refused ? "" : "; --join takes a listed brain's peer_address")};
+    const std::string error = fmt::format("cannot join {}", fmt::join(errors, "; "));
+    if (is_refused) {
+      return Error{error};
     }
-    std::this_thread::sleep_for(kJoinRetryInterval);
+    if (std::exchange(logged_error, error) != error) {
+      log_event(LogLevel::kWarning, "join_unanswered",
+                {{"error", error + "; retrying; --join takes a listed brain's peer_address"}});
+    }
+    std::this_thread::sleep_for(delay);
   }
 }
 

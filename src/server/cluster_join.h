@@ -26,8 +26,8 @@ struct JoinOptions {
   std::optional<Endpoint> peer_endpoint;
 };
 
-// Blocks until one of options.hosts has answered. The brain's robot_endpoint and peer_endpoint have
-// the local IP address of that connection, and port 0.
+// Blocks, without a timeout, until one of options.hosts has answered or refused. The brain's
+// robot_endpoint and peer_endpoint have the local IP address of that connection, and port 0.
 Result<JoinedCluster> join_cluster(const std::filesystem::path& config_path,
                                    const JoinOptions& options);
 

@@ -197,6 +197,23 @@ def test_second_brain_with_an_id_exits(
                == [("successor", "serving")])
 
 
+def test_brain_that_starts_while_no_host_answers_joins_later(
+        cluster: LocalCluster, join_brain: Callable[..., Process]) -> None:
+    cluster.stop_brains()
+    waiting = join_brain(cluster, "waiting", "--zone", "cloud")
+    stopped = join_brain(cluster, "stopped")
+    with pytest.raises(subprocess.TimeoutExpired):
+        waiting.wait(12)
+    assert (cluster.directory / "waiting.log").read_text().count("join_unanswered") == 1
+
+    wait_until(lambda: "Connection refused" in (cluster.directory / "stopped.log").read_text())
+    stopped.terminate()
+    assert stopped.wait(TIMEOUT_S) == 0
+
+    cluster.start_brains()
+    wait_until(lambda: [brain["zone"] for brain in list_joined_brains(cluster)] == ["cloud"])
+
+
 def test_refusal_names_its_cause(cluster: LocalCluster) -> None:
     def get_refusal(config_path: Path, *options: object) -> str:
         return run_fleetbrain(*list_join_arguments(cluster, config_path), *options,
