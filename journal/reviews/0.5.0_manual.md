@@ -59,3 +59,5 @@ The product's messages still call a store that is set aside *quarantined*, and a
 The site serves, but `ledger status` showed no leader, and the generation and members of the waiting history. `brain check-restart 1` succeeded,
 although brain 1 was one of two members. `force-recover` was not refused, and timed out without displacing the quorum. No task was lost.
 `ReplicaQueryResult::find_newest_report` ranked the reports by term, and a reinstated history has the lower terms.
+
+Since d200e071 a healthy leader ranks first. The same steps then gave the right status, and both commands were refused.
