@@ -27,9 +27,9 @@ void BatchPlans::finish_batch(std::span<const RequestContext> requests,
     prefetch_object(*job.service);
   }
   for (Job& job : jobs_) {
-    const std::lock_guard lock(job.robot->plan_mutex);
-    job.robot->plan.update_sent_request(requests[stamps.size()]);
     --job.robot->batch_count;
+    const auto lock = job.robot->lock_plan();
+    job.robot->plan.update_sent_request(requests[stamps.size()]);
     stamps.push_back(std::move(job.stamp));
   }
   jobs_.clear();

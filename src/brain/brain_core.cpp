@@ -88,7 +88,7 @@ class BrainCore::Implementation {
     } else if (now - received.arrival_time <= settings.max_packet_age) {
       RobotEntry& robot = robots.ensure_robot(received.get_key());
       robot.last_message_time = now;
-      const std::lock_guard lock(robot.plan_mutex);
+      const auto lock = robot.lock_plan();
       dispatch_message(now, received, robot);
     }
   }

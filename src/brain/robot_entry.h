@@ -142,7 +142,7 @@ struct RobotEntry {
   Duration decoding_time{};  // Of its newest job; see DecodingStage.
   ClockMapping clock;
   int batch_count = 0;  // The BatchPlans that refer to it.
-  // Guards `plan` and `attachments`. The core holds it during each of the robot's messages.
+  // Guards `plan` and `attachments` while batch_count is above 0.
   std::mutex plan_mutex;
   PlanChain plan;
   AttachmentChain attachments;
@@ -150,6 +150,12 @@ struct RobotEntry {
   const std::unique_ptr<RobotService> service_storage = std::make_unique<RobotService>();
   RobotService& service = *service_storage;
   PictureStore pictures;
+
+  // For the core, which alone changes batch_count. Without a batch no other thread uses the entry,
+  // and an atomic instruction would wait for all earlier cache misses.
+  [[nodiscard]] std::unique_lock<std::mutex> lock_plan() {
+    return batch_count > 0 ? std::unique_lock(plan_mutex) : std::unique_lock<std::mutex>();
+  }
 };
 
 }  // namespace fleetbrain

@@ -26,7 +26,7 @@ void BatchDispatcher::reply_to_batch(BrainTime now, const WorkerBatch& batch,
     const RequestContext& request_context = batch.request_contexts[index];
     if (has_valid_chunk_[index] &&
         (stamps_[index] || !state_.isolation.find_refusal(now, request_context))) {
-      const std::lock_guard lock(state_.robots.find_robot(request_context.robot_key)->plan_mutex);
+      const auto lock = state_.robots.find_robot(request_context.robot_key)->lock_plan();
       replies_.send_chunk(now, request_context, (*chunks)[index], stamps_[index]);
     } else if (replies_.refuse_if_quarantined(now, request_context)) {
       continue;
@@ -345,7 +345,7 @@ void BatchDispatcher::start_batch(BrainTime now, std::size_t worker_index, bool 
     if (robot == nullptr || (is_trial && !confirm_trial(now, context))) {
       continue;
     }
-    if (const std::lock_guard lock(robot->plan_mutex);
+    if (const auto lock = robot->lock_plan();
         !robot->plan.adopt_plan(state_.policy.joints, context, committed_motion) ||
         !robot->attachments.resolve_state(context, robot->plan.get_parent_sequence(),
                                           state_.timings.get_model_version_hash(), input)) {

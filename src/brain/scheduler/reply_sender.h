@@ -15,7 +15,7 @@ class ReplySender {
   // Call it after PlanChain::stamp_chunk. The robot's next computation may start after it.
   void record_stamp(BrainTime now, const RequestContext& request_context,
                     const std::optional<ChunkStamp>& stamp);
-  // Sends REASON_DEADLINE without a `stamp`. Requires the robot's plan_mutex.
+  // Sends REASON_DEADLINE without a `stamp`. Requires RobotEntry::lock_plan.
   void send_chunk(BrainTime now, const RequestContext& request_context,
                   const Trajectory& trajectory, const std::optional<ChunkStamp>& stamp);
   void send_invitations(BrainTime now);
