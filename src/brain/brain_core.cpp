@@ -3,6 +3,7 @@
 #include "brain/model_switch.h"
 #include "brain/pause_meter.h"
 #include "brain/scheduler/chunk_scheduler.h"
+#include "brain/scheduler/input_pool.h"
 #include "brain/transport/ledger_link.h"
 #include "brain/transport/packet_limit.h"
 #include "brain/transport/packet_shard.h"
@@ -26,6 +27,7 @@ class BrainCore::Implementation {
         isolation(environment, SecureRandom(random_seed).draw_integer()),
         scheduler(now, config, brain_id, cluster_secrets, channels, robots, isolation, environment),
         ledger_link(brain_id, channels, robots, isolation, models, environment),
+        input_pool(config.policy.joints.size()),
         next_report_time(now),
         next_sweep_time(now),
         last_event_time(now) {
@@ -104,8 +106,7 @@ class BrainCore::Implementation {
       if (!received.is_bulk) {
         packet_limit.count_small_request();
       }
-      scheduler.get_intake().handle_request(now, arrival_time, source, robot,
-                                            *uplink.mutable_chunk_request());
+      scheduler.get_intake().handle_request(now, received, robot);
     } else if (uplink.has_probe()) {
       scheduler.get_reply_sender().reply_to_probe(now, arrival_time, source, robot, uplink.probe());
     } else if (uplink.has_boot_request() || uplink.has_sync_request()) {
@@ -124,6 +125,7 @@ class BrainCore::Implementation {
   FaultIsolation isolation;
   ChunkScheduler scheduler;
   LedgerLink ledger_link;
+  InputPool input_pool;
   Inbox inline_inbox;  // Of handle_datagram and handle_shard_timeout.
   std::uint64_t ledger_call_count = 0;
   std::uint64_t rejected_packet_count = 0;
@@ -141,8 +143,13 @@ BrainCore::BrainCore(BrainTime now, const std::shared_ptr<const ClusterConfig>& 
 
 BrainCore::~BrainCore() = default;
 
+void BrainCore::decode_requests(Inbox& inbox) {
+  implementation_->input_pool.decode_requests(inbox);
+}
+
 void BrainCore::handle_inbox(BrainTime now, Inbox& inbox) {
   Implementation& core = *implementation_;
+  decode_requests(inbox);
   core.detect_pause(now);
   core.rejected_packet_count += inbox.rejected_packet_count;
   if (VersionMismatches mismatches = inbox.version_mismatches; mismatches.packet_count > 0) {
@@ -225,7 +232,7 @@ void BrainCore::handle_decoding_completion(BrainTime now, std::size_t decoder_in
 }
 
 void BrainCore::recycle_inputs(std::vector<PolicyInput> inputs) {
-  implementation_->scheduler.recycle_inputs(std::move(inputs));
+  implementation_->input_pool.add_inputs(std::move(inputs));
 }
 
 void BrainCore::handle_ledger_response(BrainTime now, std::uint64_t request_id,

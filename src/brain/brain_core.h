@@ -27,6 +27,8 @@ class BrainCore {
             BrainEnvironment& environment);
   ~BrainCore();
 
+  // Optional and thread-safe: does the part of handle_inbox that needs no state of the core.
+  void decode_requests(Inbox& inbox);
   // Takes what PacketShards have put into `inbox`.
   // Batches start in handle_timeout, so drain the socket first.
   void handle_inbox(BrainTime now, Inbox& inbox);
@@ -54,14 +56,14 @@ class BrainCore {
   // decoder woke up `wakeup_delay` after the call, which a decoder that has no pause does not pay.
   void handle_decoding_completion(BrainTime now, std::size_t decoder_index,
                                   Result<SharedTensors> tensors, Duration wakeup_delay = {});
-  // Optional: returns the argument of BrainEnvironment::start_batch, so that its memory is reused.
+  // Optional and thread-safe: returns the argument of BrainEnvironment::start_batch for reuse.
   void recycle_inputs(std::vector<PolicyInput> inputs);
   void handle_ledger_response(BrainTime now, std::uint64_t request_id,
                               const proto::LedgerResponse& response);
   void handle_timeout(BrainTime now);
   [[nodiscard]] BrainTime get_next_deadline() const;
 
-  // This brain's worker_count must not change.
+  // This brain's worker_count and the number of joints must not change.
   void update_config(BrainTime now, const std::shared_ptr<const ClusterConfig>& config);
   // A draining brain hands its robots over and serves them until they have left: until
   // get_status().robot_count is 0.

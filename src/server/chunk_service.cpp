@@ -178,7 +178,13 @@ void ChunkService::set_dscp(int dscp) {
   }
 }
 
+void ChunkService::read_deferred_input(Inbox& inbox) {
+  shards_.read_deferred_packets(inbox);
+  core_.decode_requests(inbox);
+}
+
 Duration ChunkService::handle_inbox(Inbox& inbox) {
+  core_.decode_requests(inbox);
   std::unique_lock lock(mutex_);
   if (is_stopping_) {
     return {};
@@ -241,7 +247,7 @@ void ChunkService::run_chunk_thread() {
   while (true) {
     waiter_.wait_for_event();
     // A timeout needs the newest input.
-    shards_.read_deferred_packets(inbox);
+    read_deferred_input(inbox);
     std::unique_lock lock(mutex_);
     if (is_stopping_) {
       return;
@@ -331,13 +337,13 @@ Result<> ChunkService::compute_batches(std::size_t worker_index, Duration warm_u
     fill_inputs(plans, *inputs);
     const std::span<const InputFault> faults = compute_chunks(*worker.policy, *inputs, chunks);
     const BrainTime finish_time = read_brain_clock();
-    shards_.read_deferred_packets(inbox);
+    core_.recycle_inputs(*std::move(inputs));
+    read_deferred_input(inbox);
     if (plans != nullptr && chunks) {
       plans->stamp_chunks(read_brain_clock(), *chunks);
     }
     lock = mutex_.lock_with_priority();
     const BrainTime start_time = read_brain_clock();
-    core_.recycle_inputs(*std::move(inputs));
     handle_deferred_input(inbox);
     worker.is_busy = false;
     const BrainTime now = read_brain_clock();

@@ -104,6 +104,7 @@ class ChunkService final : private BrainEnvironment {
   Result<> compute_batches(std::size_t worker_index, Duration warm_up_time);
   // Returns std::nullopt when the service stops. Fails if the idle policy does.
   Result<std::optional<std::vector<PolicyInput>>> wait_for_batch(std::size_t worker_index);
+  void read_deferred_input(Inbox& inbox);
   // Returns the time for which it has held the mutex.
   Duration handle_inbox(Inbox& inbox);
   void handle_decoding_completion(std::size_t decoder_index, Result<SharedTensors> tensors,

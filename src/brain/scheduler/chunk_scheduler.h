@@ -32,9 +32,6 @@ class ChunkScheduler {
 
   void handle_worker_ready(BrainTime now, std::size_t worker_index, Duration warm_up_time);
   void handle_worker_failure(BrainTime now, std::size_t worker_index);
-  void recycle_inputs(std::vector<PolicyInput> inputs) {
-    state_.input_pool.add_inputs(std::move(inputs));
-  }
   // Refuses the requests that can no longer be met, and starts batches on the idle workers.
   void handle_timeout(BrainTime now);
   [[nodiscard]] BrainTime get_next_deadline() const;

@@ -43,8 +43,9 @@ Result<SharedPicture> DecodingStage::find_reference(PlanSequence sequence,
   return reference;
 }
 
-void DecodingStage::submit_request(BrainTime now, QueuedRequest& request, RobotEntry& robot,
+void DecodingStage::submit_request(BrainTime now, RequestQueue::Node& node, RobotEntry& robot,
                                    const proto::VideoFrame* frame) {
+  QueuedRequest& request = node.mapped();
   std::shared_ptr<FrameDecoding> decoding;
   if (frame != nullptr) {
     const Result<SharedPicture> reference =
@@ -57,7 +58,7 @@ void DecodingStage::submit_request(BrainTime now, QueuedRequest& request, RobotE
     decoding = std::make_shared<FrameDecoding>(FrameDecoding{request.context.sequence, *reference});
   }
   if (jobs_.empty()) {
-    return queue_request(now, request.context, robot);
+    return queue_request(now, node, robot);
   }
   const Result<std::size_t> byte_count = environment_.count_decoded_bytes(request.input.tensors);
   if (!byte_count) {
@@ -72,7 +73,7 @@ void DecodingStage::submit_request(BrainTime now, QueuedRequest& request, RobotE
   if (*byte_count == 0 && !decoding) {
     cancel_requests(robot.service.key);
     record_request(now, 0ns, 0);
-    return queue_request(now, request.context, robot);
+    return queue_request(now, node, robot);
   }
   request.decoded_bytes = std::max<std::size_t>(*byte_count, 1);
   const auto [position, is_new] = waiting_positions_.try_emplace(robot.service.key);
@@ -184,15 +185,17 @@ void DecodingStage::handle_completion(BrainTime now, std::size_t decoder_index,
     } else if (!job.is_cancelled) {
       context.decoding_time = now - std::exchange(context.arrival_time, now);
       job.request.input.decoded_tensors = *std::move(tensors);
-      QueuedRequest& request = state_.queue.prepare_request() = std::move(job.request);
-      queue_request(now, request.context, *robot);
+      RequestQueue::Node node = RequestQueue::create_node();
+      node.mapped() = std::move(job.request);
+      queue_request(now, node, *robot);
     }
   }
   handle_queue_change(now);
 }
 
-void DecodingStage::queue_request(BrainTime now, const RequestContext& context, RobotEntry& robot) {
-  state_.queue.insert_request(state_.planner.record_request(context, robot.service));
+void DecodingStage::queue_request(BrainTime now, RequestQueue::Node& node, RobotEntry& robot) {
+  state_.queue.insert_request(state_.planner.record_request(node.mapped().context, robot.service),
+                              node);
   if (state_.workers.find_idle_worker()) {
     state_.dispatch_time = now;
   }

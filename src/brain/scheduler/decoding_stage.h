@@ -20,8 +20,8 @@ class DecodingStage {
   // Call it before the first request.
   void set_limits(const DecodingLimits& limits);
 
-  // `request` is the result of RequestQueue::prepare_request. `frame` is nullptr without video.
-  void submit_request(BrainTime now, QueuedRequest& request, RobotEntry& robot,
+  // Takes the request out of `node`. `frame` is nullptr without video.
+  void submit_request(BrainTime now, RequestQueue::Node& node, RobotEntry& robot,
                       const proto::VideoFrame* frame);
   // Discards the robot's requests, which a newer one has overtaken.
   void cancel_requests(RobotKey robot_key);
@@ -58,8 +58,7 @@ class DecodingStage {
   void record_request(BrainTime now, Duration job_time, std::size_t decoded_bytes);
   void start_jobs(BrainTime now);
   void predict_batches();
-  // Queues the result of RequestQueue::prepare_request.
-  void queue_request(BrainTime now, const RequestContext& context, RobotEntry& robot);
+  void queue_request(BrainTime now, RequestQueue::Node& node, RobotEntry& robot);
   void refuse_input(BrainTime now, const RequestContext& context, const Error& error);
   [[nodiscard]] bool is_expired(BrainTime now, const QueuedRequest& request) const;
 

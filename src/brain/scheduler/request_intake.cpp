@@ -136,10 +136,10 @@ void RequestIntake::refuse_dropped_request(BrainTime now, BrainTime arrival_time
           : 0ns);
 }
 
-void RequestIntake::handle_request(BrainTime now, BrainTime arrival_time, const Endpoint& source,
-                                   RobotEntry& robot, proto::ChunkRequest& request) {
+void RequestIntake::handle_request(BrainTime now, ReceivedMessage& received, RobotEntry& robot) {
+  const proto::ChunkRequest& request = received.message.chunk_request();
   const std::optional<RequestContext> authorized =
-      authorize_request(now, arrival_time, source, robot, request);
+      authorize_request(now, received.arrival_time, received.source, robot, request);
   if (!authorized) {
     return;
   }
@@ -161,25 +161,21 @@ void RequestIntake::handle_request(BrainTime now, BrainTime arrival_time, const 
   }
   state_.isolation.adopt_state(now, request_context, is_new_lease, request.is_failover());
   if (!replies_.refuse_if_quarantined(now, request_context)) {
-    admit_request(now, request_context, robot, request);
+    admit_request(now, request_context, robot, received);
   }
 }
 
 void RequestIntake::admit_request(BrainTime now, const RequestContext& request_context,
-                                  RobotEntry& robot, proto::ChunkRequest& request) {
-  QueuedRequest& queued = state_.queue.prepare_request();
-  if (queued.input.joint_positions.empty()) {
-    queued.input = state_.input_pool.take_input();
-  }
+                                  RobotEntry& robot, ReceivedMessage& received) {
+  const proto::ChunkRequest& request = received.message.chunk_request();
+  QueuedRequest& queued = received.request.mapped();
   const std::vector<JointSpecification>& joints = state_.policy.joints;
-  if (const Result<> result = decode_request(request, joints.size(), queued); !result) {
+  if (const Result<>& result = received.decoding_result; !result) {
     replies_.send_go_local(now, request_context, proto::GoLocal::REASON_INVALID_REQUEST,
                            result.error().message, kErrorRetryTime);
     return;
   }
   queued.context = request_context;
-  queued.input.site_id = robot.service.site_id;
-  queued.input.robot_id = get_robot_id(robot.service.key);
   if (std::exchange(robot.scene_version, request.scene_version()) != request.scene_version() &&
       robot.service.state == ServiceState::kServed) {
     state_.admission.record_scene_change();
@@ -212,7 +208,8 @@ void RequestIntake::admit_request(BrainTime now, const RequestContext& request_c
     if (state_.caches.is_enabled()) {
       state_.caches.assign_worker(now, queued.context);
     }
-    decoding_.submit_request(now, queued, robot, request.has_frame() ? &request.frame() : nullptr);
+    decoding_.submit_request(now, received.request, robot,
+                             request.has_frame() ? &request.frame() : nullptr);
   }
 }
 

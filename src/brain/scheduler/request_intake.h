@@ -1,6 +1,7 @@
 #pragma once
 
 #include "brain/scheduler/decoding_stage.h"
+#include "brain/transport/inbox.h"
 #include "protocol/grant.h"
 
 namespace fleetbrain {
@@ -13,9 +14,8 @@ class RequestIntake {
       : grant_authority_(cluster_secrets), state_(state), replies_(replies), decoding_(decoding) {}
   void update_config(const ClusterConfig& config);
 
-  // Moves the observation out of `request`.
-  void handle_request(BrainTime now, BrainTime arrival_time, const Endpoint& source,
-                      RobotEntry& robot, proto::ChunkRequest& request);
+  // Call it after InputPool::decode_requests. It can take received.request.
+  void handle_request(BrainTime now, ReceivedMessage& received, RobotEntry& robot);
   // `request` has only the fields that precede its tensors, because the brain is at its packet
   // limit.
   void refuse_dropped_request(BrainTime now, BrainTime arrival_time, const Endpoint& source,
@@ -28,7 +28,7 @@ class RequestIntake {
                                                   const proto::ChunkRequest& request);
   bool verify_grant(RobotEntry& robot, const proto::ChunkRequest& request) const;
   void admit_request(BrainTime now, const RequestContext& request_context, RobotEntry& robot,
-                     proto::ChunkRequest& request);
+                     ReceivedMessage& received);
   // Answers an idle arm at rest without the policy.
   bool request_input_check(BrainTime now, const proto::ChunkRequest& request,
                            RobotEntry& robot) const;

@@ -23,12 +23,14 @@ struct QueuedRequest {
 class RequestQueue {
  public:
   using Entries = std::multimap<BrainTime, QueuedRequest>;
+  // Owns a request outside of the queue, so that any thread can fill it.
+  using Node = Entries::node_type;
 
-  // The request that the next insert_request queues. It has the memory of an earlier one.
-  QueuedRequest& prepare_request();
+  [[nodiscard]] static Node create_node();
   // Replaces the robot's waiting request, if there is one, and keeps the earlier `order_time`.
-  void insert_request(BrainTime order_time);
-  // The result is valid until the next prepare_request.
+  // Afterwards `node` is empty, or has the memory of an earlier request.
+  void insert_request(BrainTime order_time, Node& node);
+  // The result is valid until the next insert_request.
   QueuedRequest& take_request(RobotKey robot_key);
 
   [[nodiscard]] const Entries& get_entries() const { return entries_; }
@@ -44,8 +46,7 @@ class RequestQueue {
   std::size_t decoded_bytes_ = 0;
   Entries entries_;
   boost::unordered_flat_map<RobotKey, Entries::iterator> positions_;
-  Entries::node_type prepared_node_;
-  std::vector<Entries::node_type> spare_nodes_;  // At most as many as requests have waited at once.
+  std::vector<Node> spare_nodes_;  // At most as many as requests have waited at once.
 };
 
 }  // namespace fleetbrain

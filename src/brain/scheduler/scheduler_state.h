@@ -5,7 +5,6 @@
 #include "brain/scheduler/cache_table.h"
 #include "brain/scheduler/canary_monitor.h"
 #include "brain/scheduler/fault_isolation.h"
-#include "brain/scheduler/input_pool.h"
 #include "brain/scheduler/output_monitor.h"
 #include "brain/scheduler/request_planner.h"
 #include "brain/scheduler/timing_meter.h"
@@ -28,7 +27,6 @@ struct SchedulerState {
   CanaryMonitor canary;
   RequestQueue queue;
   RequestPlanner planner{admission, workers, queue};
-  InputPool input_pool;
   BrainTime dispatch_time = BrainTime::max();  // When an idle worker can start queued requests.
   bool is_draining = false;
   std::size_t max_batch_bytes = SIZE_MAX;  // See DecodingLimits.

@@ -10,20 +10,23 @@ PolicyInput make_input(std::size_t tensor_bytes) {
 }
 
 TEST(InputPoolTest, KeepsSmallInputsAndFreesLargeOnes) {
-  InputPool pool;
-  pool.add_inputs({make_input(256), make_input(64 << 10)});
-  EXPECT_EQ(pool.take_input().tensors.at(0).data.size(), 256);
-  EXPECT_TRUE(pool.take_input().tensors.empty());
+  InputPool pool(/*joint_count=*/1);
+  pool.add_inputs({make_input(64 << 10), make_input(256)});
+  const std::vector<PolicyInput> inputs = pool.take_inputs();
+  ASSERT_EQ(inputs.size(), 1);
+  EXPECT_EQ(inputs[0].tensors.at(0).data.size(), 256);
+  EXPECT_TRUE(pool.take_inputs().empty());
 }
 
 TEST(InputPoolTest, KeepsAtMostMaxInputCount) {
-  InputPool pool;
-  pool.add_inputs(std::vector(InputPool::kMaxInputCount + 1, make_input(1)));
-  std::size_t input_count = 0;
-  while (!pool.take_input().tensors.empty()) {
-    ++input_count;
+  InputPool pool(/*joint_count=*/1);
+  for (const std::size_t input_count :
+       {InputPool::kMaxInputCount - 1, std::size_t{2}, std::size_t{3}}) {
+    pool.add_inputs(std::vector(input_count, make_input(1)));
   }
-  EXPECT_EQ(input_count, InputPool::kMaxInputCount);
+  EXPECT_EQ(pool.take_inputs().size(), 1);
+  EXPECT_EQ(pool.take_inputs().size(), InputPool::kMaxInputCount - 1);
+  EXPECT_TRUE(pool.take_inputs().empty());
 }
 
 }  // namespace
