@@ -56,9 +56,15 @@ Duration CostModel::predict_time(std::size_t batch_size) const {
 }
 
 Duration CostModel::predict_upper_time(std::size_t batch_size, double deviation_count) const {
-  const double deviation = std::min(std::sqrt(log_variance_), kMaxDeviation);
-  return scale_duration(predict_time(batch_size),
-                        std::exp(deviation * (deviation_count - deviation / 2)));
+  UpperFactor& entry =
+      upper_factors_[static_cast<std::size_t>(static_cast<int>(2 * deviation_count)) %
+                     upper_factors_.size()];
+  if (entry.log_variance != log_variance_ || entry.deviation_count != deviation_count) {
+    const double deviation = std::min(std::sqrt(log_variance_), kMaxDeviation);
+    entry = {log_variance_, deviation_count,
+             std::exp(deviation * (deviation_count - deviation / 2))};
+  }
+  return scale_duration(predict_time(batch_size), entry.factor);
 }
 
 std::size_t CostModel::find_efficient_size(std::size_t max_size) const {

@@ -58,6 +58,12 @@ class CostModel {
     double total_seconds = 0;  // As `seconds`, including stalls.
   };
 
+  struct UpperFactor {
+    double log_variance = 0;
+    double deviation_count = 0;
+    double factor = 1;
+  };
+
   [[nodiscard]] double predict_linear_seconds(std::size_t batch_size) const;
   [[nodiscard]] double predict_unmeasured_seconds(std::size_t batch_size,
                                                   std::size_t measured_size) const;
@@ -89,6 +95,8 @@ class CostModel {
   std::array<Batch, 3> recent_batches_{};  // The newest is last.
   double slowdown_score_ = 0;
   double speedup_score_ = 0;
+  // A cache for predict_upper_time, which each request calls several times.
+  mutable std::array<UpperFactor, 16> upper_factors_;
 };
 
 }  // namespace fleetbrain

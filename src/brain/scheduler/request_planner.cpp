@@ -173,8 +173,9 @@ Duration RequestPlanner::get_period(const RobotService& robot) const {
 // A request that precedes the reply to its predecessor ages by the batch time's jitter. One that
 // follows the reply takes a round trip, and waits for the next worker.
 bool RequestPlanner::awaits_replies(const RobotService& robot) const {
-  return !robot.demand.is_held && likely_batch_time_ >= get_period(robot) &&
-         wait_time_ + robot.demand.round_trip <= late_batch_time_ - batch_time_;
+  return !robot.demand.is_held &&
+         wait_time_ + robot.demand.round_trip <= late_batch_time_ - batch_time_ &&
+         likely_batch_time_ >= get_period(robot);
 }
 
 Duration RequestPlanner::get_guard_time(const RobotService& robot) const {
@@ -183,10 +184,10 @@ Duration RequestPlanner::get_guard_time(const RobotService& robot) const {
 }
 
 bool RequestPlanner::needs_invitation(const RobotService& robot) const {
-  return !robot.demand.is_held && !admission_.get_rates().is_link_limited(robot) &&
-         !workers_.has_affinity() && !awaits_replies(robot) &&
-         wait_time_ - get_lead_time(robot) >
-             scale_duration(admission_.get_control().horizon, kMinInvitationGain);
+  return wait_time_ - get_lead_time(robot) >
+             scale_duration(admission_.get_control().horizon, kMinInvitationGain) &&
+         !robot.demand.is_held && !admission_.get_rates().is_link_limited(robot) &&
+         !workers_.has_affinity() && !awaits_replies(robot);
 }
 
 BrainTime RequestPlanner::get_order_time(BrainTime time, const RobotService& robot) const {
