@@ -23,8 +23,8 @@ void BatchPlans::finish_batch(std::span<const RequestContext> requests,
                               std::vector<std::optional<ChunkStamp>>& stamps) {
   stamps.clear();
   for (const Job& job : jobs_) {
-    prefetch_object(*job.robot);
-    prefetch_object(*job.service);
+    prefetch_for_write(*job.robot);
+    prefetch_for_write(*job.service);
   }
   for (Job& job : jobs_) {
     --job.robot->batch_count;

@@ -46,8 +46,8 @@ void RobotTable::reclaim_picture_memory() {
 
 void RobotTable::prefetch_robot(RobotKey key) const {
   if (const auto entry = robots_.find(key); entry != robots_.end()) {
-    prefetch_object(*entry->second.entry);
-    prefetch_object(*entry->second.service);
+    prefetch_for_write(*entry->second.entry);
+    prefetch_for_write(*entry->second.service);
   }
 }
 

@@ -33,7 +33,7 @@ void InputPool::decode_requests(Inbox& inbox) {
   // Another core has used the nodes last.
   for (const ReceivedMessage& received : messages) {
     if (received.request) {
-      prefetch_object(received.request.mapped());
+      prefetch_for_write(received.request.mapped());
     }
   }
   for (ReceivedMessage& received : messages) {
@@ -62,7 +62,7 @@ PolicyInput InputPool::take_input(std::vector<PolicyInput>& spare_inputs) {
   spare_inputs.pop_back();
   // A worker has used these on another core. Each stage loads what the next one reads.
   if (const std::size_t size = spare_inputs.size(); size > 2) {
-    prefetch_object(spare_inputs[size - 3]);
+    prefetch_for_write(spare_inputs[size - 3]);
     prefetch_elements(spare_inputs[size - 2].tensors);
     prefetch_elements(spare_inputs[size - 2].joint_positions);
     prefetch_elements(spare_inputs[size - 2].joint_velocities);

@@ -30,7 +30,7 @@ QueuedRequest& RequestQueue::take_request(RobotKey robot_key) {
   const auto position = positions_.find(robot_key);
   // A batch usually takes that one next.
   if (const auto next = std::next(position->second); next != entries_.end()) {
-    prefetch_object(*next);
+    prefetch_for_write(*next);
   }
   spare_nodes_.push_back(entries_.extract(position->second));
   positions_.erase(position);
