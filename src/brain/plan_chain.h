@@ -74,8 +74,9 @@ class PlanChain {
       sent_.request = request;
     }
   }
+  void prefetch_links() const { prefetch_elements(links_); }
   void prefetch_buffers() const {
-    prefetch_elements(links_);
+    prefetch_links();
     prefetch_elements(plan_.get_times());
     prefetch_elements(plan_.get_knots().positions);
     prefetch_elements(plan_.get_knots().velocities);
