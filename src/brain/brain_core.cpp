@@ -161,7 +161,7 @@ void BrainCore::handle_inbox(BrainTime now, Inbox& inbox) {
     core.update_packet_limit(now);
   }
   for (const ReceivedMessage& message : inbox.get_messages()) {
-    core.robots.prefetch_robot(message.get_key());
+    core.robots.prefetch_service(message.get_key());
   }
   for (ReceivedMessage& message : inbox.get_messages()) {
     core.handle_message(now, message);

@@ -131,8 +131,8 @@ struct RobotService {
 // Whether the policy accepts the layout of a robot's observations.
 enum class InputCheck : std::uint8_t { kUnchecked, kPending, kPassed, kRefused };
 
-// What the scheduler keeps about a robot. All of it can be rebuilt from the next request.
-struct RobotEntry {
+// The part of a RobotEntry that each message needs on its arrival.
+struct RobotHeader {
   BrainTime last_message_time;
   PlanSequence last_sequence;
   std::uint64_t scene_version = 0;
@@ -142,13 +142,17 @@ struct RobotEntry {
   Duration decoding_time{};  // Of its newest job; see DecodingStage.
   ClockMapping clock;
   int batch_count = 0;  // The BatchPlans that refer to it.
+  // Allocated apart, so that the passes of a plan over all robots read compact memory.
+  const std::unique_ptr<RobotService> service_storage = std::make_unique<RobotService>();
+  RobotService& service = *service_storage;
+};
+
+// What the scheduler keeps about a robot. All of it can be rebuilt from the next request.
+struct RobotEntry : RobotHeader {
   // Guards `plan` and `attachments` while batch_count is above 0.
   std::mutex plan_mutex;
   PlanChain plan;
   AttachmentChain attachments;
-  // Allocated apart, so that the passes of a plan over all robots read compact memory.
-  const std::unique_ptr<RobotService> service_storage = std::make_unique<RobotService>();
-  RobotService& service = *service_storage;
   PictureStore pictures;
 
   // For the core, which alone changes batch_count. Without a batch no other thread uses the entry,

@@ -44,6 +44,13 @@ void RobotTable::reclaim_picture_memory() {
   }
 }
 
+void RobotTable::prefetch_service(RobotKey key) const {
+  if (const auto entry = robots_.find(key); entry != robots_.end()) {
+    prefetch_for_write(static_cast<const RobotHeader&>(*entry->second.entry));
+    prefetch_for_write(*entry->second.service);
+  }
+}
+
 void RobotTable::prefetch_robot(RobotKey key) const {
   if (const auto entry = robots_.find(key); entry != robots_.end()) {
     prefetch_for_write(*entry->second.entry);

@@ -19,6 +19,8 @@ class RobotTable {
   // Starts to load the entry into the CPU's cache. Call it for a group of robots before using any,
   // so that their cache misses overlap.
   void prefetch_robot(RobotKey key) const;
+  // The same without the plan, which is most of the entry, and which few messages need on arrival.
+  void prefetch_service(RobotKey key) const;
 
   PictureMemory& get_picture_memory() { return picture_memory_; }
   // If that memory is exhausted, releases the pictures of the robots that send no requests.
