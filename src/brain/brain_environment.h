@@ -14,6 +14,9 @@
 namespace fleetbrain {
 
 class BatchPlans;
+namespace proto {
+class DownlinkMessage;
+}
 
 // What a driver's packet handling allows, however fast the policy is.
 struct DriverLimits {
@@ -88,6 +91,13 @@ class BrainEnvironment {
   virtual ~BrainEnvironment() = default;
   // Passes the message to the robot's PacketShard, now or soon.
   virtual void send_message(BrainTime now, const OutgoingMessage& message) = 0;
+  // Optional, in place of send_message for a chunk and its copies: a driver that returns true has
+  // exchanged the content of `chunk` for that of an earlier one, and encodes it outside the core.
+  // `header` has no bytes.
+  virtual bool take_chunk(const OutgoingMessage& /*header*/, proto::DownlinkMessage& /*chunk*/,
+                          std::uint32_t /*copy_count*/) {
+    return false;
+  }
   // Optional, before start_batch. If it returns true, call BatchPlans::fill_inputs before the
   // policy. BatchPlans::stamp_chunks can follow the policy. Both may run concurrently with the
   // core.

@@ -324,6 +324,7 @@ Result<> ChunkService::compute_batches(std::size_t worker_index, Duration warm_u
   finish_events(read_brain_clock());
   unlock_core(lock);
   Inbox inbox;
+  ReplyBuffer reply_buffer;
   Result<std::vector<PolicyChunk>> chunks = std::vector<PolicyChunk>();
   std::optional<std::vector<PolicyInput>> inputs;
   while (chunks && !is_stopping_) {
@@ -343,6 +344,7 @@ Result<> ChunkService::compute_batches(std::size_t worker_index, Duration warm_u
       plans->stamp_chunks(read_brain_clock(), *chunks);
     }
     lock = mutex_.lock_with_priority();
+    reply_buffer_ = &reply_buffer;
     const BrainTime start_time = read_brain_clock();
     handle_deferred_input(inbox);
     worker.is_busy = false;
@@ -355,8 +357,11 @@ Result<> ChunkService::compute_batches(std::size_t worker_index, Duration warm_u
                                   now - finish_time + std::exchange(worker.core_delay, 0ns),
                                   faults);
     finish_events(start_time);
+    reply_buffer_ = nullptr;
     inputs = worker.take_batch();
     unlock_core(lock, [&] {
+      reply_buffer.flush_messages(
+          [&](const OutgoingMessage& message) { shards_.queue_message(message); });
       // The accelerator does not wait while the replies are sent.
       if (inputs && !inputs->empty() && inputs->front().decoded_tensors) {
         fill_inputs(worker.plans, *inputs);

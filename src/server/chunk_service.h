@@ -14,6 +14,7 @@
 #include "brain/transport/packet_capacity_meter.h"
 #include "config/key_revocations.h"
 #include "server/decoding_pool.h"
+#include "server/reply_buffer.h"
 #include "server/priority_mutex.h"
 #include "server/replaceable_policy.h"
 #include "server/shard_service.h"
@@ -74,7 +75,18 @@ class ChunkService final : private BrainEnvironment {
   using LedgerResponses = std::vector<std::pair<std::uint64_t, proto::LedgerResponse>>;
 
   void send_message(BrainTime /*now*/, const OutgoingMessage& message) override {
-    shards_.queue_message(message);
+    if (reply_buffer_ != nullptr) {
+      reply_buffer_->add_message(message);
+    } else {
+      shards_.queue_message(message);
+    }
+  }
+  bool take_chunk(const OutgoingMessage& header, proto::DownlinkMessage& chunk,
+                  std::uint32_t copy_count) override {
+    if (reply_buffer_ != nullptr) {
+      reply_buffer_->add_chunk(header, chunk, copy_count);
+    }
+    return reply_buffer_ != nullptr;
   }
   bool take_plans(std::size_t worker_index, BatchPlans& plans) override {
     workers_.at(worker_index).plans = &plans;
@@ -147,6 +159,7 @@ class ChunkService final : private BrainEnvironment {
   std::vector<std::pair<RobotKey, std::string>> image_refusals_;    // The same.
   std::vector<Worker*> started_workers_;                            // The same.
   std::vector<std::pair<std::size_t, DecodingJob>> decoding_jobs_;  // The same.
+  ReplyBuffer* reply_buffer_ = nullptr;  // Of the worker that holds the mutex after its batch.
   BrainCore core_;
 
   std::mutex response_mutex_;

@@ -261,12 +261,9 @@ void ReplySender::transmit_chunk(BrainTime now, const RequestContext& request_co
     robot->attachments.encode_attachments(request_context.sequence, chunk);
   }
   fill_schedule(now, request_context, *chunk.mutable_schedule());
-  for (std::uint32_t index = 0; index <= limit_copy_count(request_context.extra_reply_count);
-       ++index) {
-    state_.channels.send_message(now, request_context.robot_key, request_context.source,
-                                 chunk_message_,
-                                 request_context.origin_time + stamp.start_delay - now);
-  }
+  state_.channels.send_chunk(now, request_context.robot_key, request_context.source, chunk_message_,
+                             request_context.origin_time + stamp.start_delay - now,
+                             limit_copy_count(request_context.extra_reply_count));
 }
 
 // Unlike REASON_DEADLINE, REASON_QUARANTINED does not count toward a failover.

@@ -22,6 +22,18 @@ void ShardLink::send_message(BrainTime now, RobotKey key, const Endpoint& destin
   send_deferred_message(now, key);
 }
 
+void ShardLink::send_chunk(BrainTime now, RobotKey key, const Endpoint& destination,
+                           proto::DownlinkMessage& message, Duration lifetime,
+                           std::uint32_t copy_count) {
+  if (environment_.take_chunk({key, destination, {}, lifetime, get_verdict(message)}, message,
+                              copy_count)) {
+    return send_deferred_message(now, key);
+  }
+  for (std::uint32_t index = 0; index <= copy_count; ++index) {
+    send_message(now, key, destination, message, lifetime);
+  }
+}
+
 void ShardLink::defer_message(BrainTime now, RobotKey key, const Endpoint& destination,
                               const proto::DownlinkMessage& message) {
   send_deferred_message(now, key);

@@ -20,6 +20,9 @@ class ShardLink {
 
   void send_message(BrainTime now, RobotKey key, const Endpoint& destination,
                     const proto::DownlinkMessage& message, Duration lifetime);
+  // Sends `message` and `copy_count` copies. Afterwards it is empty or has an earlier chunk.
+  void send_chunk(BrainTime now, RobotKey key, const Endpoint& destination,
+                  proto::DownlinkMessage& message, Duration lifetime, std::uint32_t copy_count);
   // Sends the message right after the next one to that robot, or after kMaxSyncDeferral.
   void defer_message(BrainTime now, RobotKey key, const Endpoint& destination,
                      const proto::DownlinkMessage& message);
