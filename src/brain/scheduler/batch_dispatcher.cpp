@@ -219,7 +219,6 @@ std::optional<std::size_t> BatchDispatcher::find_overtaken_layout(BrainTime now)
 }
 
 bool BatchDispatcher::select_batch(BrainTime now, std::size_t worker_index) {
-  state_.queue.prefetch_new_requests();
   const CostModel& cost_model = state_.workers.get_cost_model();
   const std::size_t max_size = state_.planner.get_size_limit();
   const std::optional<std::size_t> overtaken_layout = find_overtaken_layout(now);
@@ -335,6 +334,7 @@ void BatchDispatcher::start_batch(BrainTime now, std::size_t worker_index, bool 
   for (const RobotKey key : batch_robots_) {
     state_.robots.prefetch_robot(key);
   }
+  // A second pass, because it reads what the first loads.
   for (const RobotKey key : batch_robots_) {
     if (const RobotEntry* robot = state_.robots.find_robot(key);
         robot != nullptr && robot->batch_count == 0) {

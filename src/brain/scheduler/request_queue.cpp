@@ -19,22 +19,11 @@ void RequestQueue::insert_request(BrainTime order_time, Node& node) {
   }
   decoded_bytes_ += node.mapped().decoded_bytes;
   node.key() = order_time;
-  const auto entry = positions_[robot_key] =
-      entries_.insert(entries_.end(), std::exchange(node, {}));
-  if (new_entries_.size() < 512) {
-    new_entries_.push_back(&*entry);
-  }
+  positions_[robot_key] = entries_.insert(entries_.end(), std::exchange(node, {}));
   if (!spare_nodes_.empty()) {
     node = std::move(spare_nodes_.back());
     spare_nodes_.pop_back();
   }
-}
-
-void RequestQueue::prefetch_new_requests() {
-  for (const auto* entry : new_entries_) {
-    prefetch_bytes_for_write(reinterpret_cast<const char*>(entry) - 32, sizeof(*entry) + 32);
-  }
-  new_entries_.clear();
 }
 
 QueuedRequest& RequestQueue::take_request(RobotKey robot_key) {

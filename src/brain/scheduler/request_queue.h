@@ -30,9 +30,6 @@ class RequestQueue {
   // Replaces the robot's waiting request, if there is one, and keeps the earlier `order_time`.
   // Afterwards `node` is empty, or has the memory of an earlier request.
   void insert_request(BrainTime order_time, Node& node);
-  // Starts to load the requests that were inserted since the previous call. A walk through the
-  // queue would wait for each in turn.
-  void prefetch_new_requests();
   // The result is valid until the next insert_request.
   QueuedRequest& take_request(RobotKey robot_key);
 
@@ -49,7 +46,6 @@ class RequestQueue {
   std::size_t decoded_bytes_ = 0;
   Entries entries_;
   boost::unordered_flat_map<RobotKey, Entries::iterator> positions_;
-  std::vector<const Entries::value_type*> new_entries_;  // Only for prefetching; they may be gone.
   std::vector<Node> spare_nodes_;  // At most as many as requests have waited at once.
 };
 
