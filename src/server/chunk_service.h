@@ -14,9 +14,9 @@
 #include "brain/transport/packet_capacity_meter.h"
 #include "config/key_revocations.h"
 #include "server/decoding_pool.h"
-#include "server/reply_buffer.h"
 #include "server/priority_mutex.h"
 #include "server/replaceable_policy.h"
+#include "server/reply_buffer.h"
 #include "server/shard_service.h"
 
 namespace fleetbrain {
