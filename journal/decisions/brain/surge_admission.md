@@ -30,6 +30,7 @@ Each row adds to the kept ones above it.
 
 The first version starved a second site, which the [review](../../reviews/0.5.0_brain_limits.md) found. It could also leave no robot served, if none fitted.
 The rule now applies at a high packet rate, or if the driver is the limit and half loaded. The simulator has no cost for small packets, so the fuzzer does not reach the first case.
+`high_rate_admission_test.cpp` covers it.
 
 ## Results
 
@@ -52,7 +53,7 @@ Arms of SDK 0.4.0 were not run again; `--copies 1` stands in for them.
   Moves of `PolicyInput` between cores are about a sixth; no function has 4%. The plan uses 80% of the core, and postponed requests lose another 7%.
 - **A surge on that core.** 32,000 refusals and as many ledger calls a second, and plans for three times the robots, need more than the spare fifth. The core ran at 81-85%,
   each plan stopped it for 11-17 ms, and 2,000-35,000 packets a second expired. The first half second alone costs 6% of the surge's goodput.
-  The next step is a refusal by the shard, without the core.
+  The next step seemed to be a refusal by the shard. [Less work in the core](serial_core.md) came first, and has the later figures.
 - **The usual load** costs 4-21% more than in 0.4.0. Two simultaneous profiles had 4,829 and 5,577 samples. Of the difference, the shards' functions have 313, mutexes 123,
   new features such as chunk timings 108, larger inputs 89 and Protobuf 72. The kernel's share and the count of wake-ups are about the same, and one shard instead of eight still costs 13% more.
   No single removal would close the difference, so none was tried.
