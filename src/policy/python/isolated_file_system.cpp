@@ -298,7 +298,7 @@ Result<> IsolatedFileSystem::check_view() const {
   if (method_ == Method::kMask) {
     for (const fs::path& path : list_hidden_paths(directories_, /*includes_other_data=*/false)) {
       if (const auto id = find_file_id(path); id && !masked_ids_.contains(*id)) {
-        return Error{"stopped to hide new secrets or ledger data in " + path.string()};
+        return Error{std::string(kOutdatedViewPrefix) + path.string()};
       }
     }
     return {};
@@ -306,7 +306,7 @@ Result<> IsolatedFileSystem::check_view() const {
   const std::set<FileId> ids = find_file_ids(add_ancestors(list_hidden_paths(directories_)));
   for (const auto& [path, id] : shared_entries_) {
     if (ids.contains(id)) {
-      return Error{"stopped to hide new secrets or ledger data in " + path.string()};
+      return Error{std::string(kOutdatedViewPrefix) + path.string()};
     }
   }
   return {};

@@ -5,11 +5,16 @@
 #include <filesystem>
 #include <map>
 #include <set>
+#include <string_view>
 #include <vector>
 
 #include "support/common/file.h"
 
 namespace fleetbrain {
+
+// Begins each Error of IsolatedFileSystem::check_view.
+inline constexpr std::string_view kOutdatedViewPrefix =
+    "stopped to hide new secrets or ledger data in ";
 
 struct IsolationSettings {
   std::vector<std::filesystem::path> directories;  // Without any, nothing is hidden.

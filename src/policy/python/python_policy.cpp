@@ -191,11 +191,9 @@ Result<> PythonPolicy::finish_call(const Result<>& result, BrainTime start_time,
                                      ? "timeout " + std::to_string(timeout / 1ms) + " ms; "
                                      : "";
   const std::string ending = std::exchange(process_, nullptr)->stop_process();
-  // Any other ending is the supervisor's own reason to stop the process.
-  const bool has_exited =
-      ending.starts_with("ended with ") || ending.starts_with("its supervisor ");
   // A shell reports its command's signal as an exit status. The reply is from report_termination.
-  was_terminated_ = !has_exited || result.error().message == "failed: received SIGTERM" ||
+  was_terminated_ = ending.starts_with(kOutdatedViewPrefix) ||
+                    result.error().message == "failed: received SIGTERM" ||
                     ending.ends_with(describe_wait_status(W_EXITCODE(0, SIGTERM))) ||
                     ending.ends_with(describe_wait_status(W_EXITCODE(128 + SIGTERM, 0)));
   return Error{"the policy process " + result.error().message + " (" + time_limit + ending + ")"};

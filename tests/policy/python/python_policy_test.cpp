@@ -229,6 +229,12 @@ TEST_F(PythonPolicyTest, TellsATerminationFromACrash) {
   }
 }
 
+TEST_F(PythonPolicyTest, CommandThatCannotStartIsNoTermination) {
+  create_policy({"./absent.py"});
+  EXPECT_THAT(get_error(policy->warm_up()), HasSubstr("cannot start"));
+  EXPECT_FALSE(policy->was_terminated());
+}
+
 TEST_F(PythonPolicyTest, ExitBySigtermHandlerIsATermination) {
   for (const auto& [action, expected] : {std::pair{"terminate", true}, std::pair{"exit", false}}) {
     create_policy(make_command("sigterm_handler"));
