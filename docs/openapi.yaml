@@ -1499,6 +1499,9 @@ components:
             version: {type: [string, "null"]}
             picked: {$ref: "#/components/schemas/Count"}
             failed: {$ref: "#/components/schemas/Count"}
+            untimed_picks:
+              type: integer
+              description: Picks that the two sums omit, because their robot reported no duration
             cycle_ms_sum: {$ref: "#/components/schemas/Count"}
             cycle_ms_square_sum: {$ref: "#/components/schemas/Count"}
             success_rate: {$ref: "#/components/schemas/Estimate"}

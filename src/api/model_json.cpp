@@ -66,6 +66,7 @@ void write_estimate(JsonWriter& writer, std::string_view key,
 void write_version_counts(JsonWriter& writer, const proto::VersionCounts& counts) {
   writer.add_number("picked", counts.picked_count())
       .add_number("failed", counts.failed_count())
+      .add_number("untimed_picks", counts.untimed_pick_count())
       .add_number("cycle_ms_sum", counts.cycle_ms_sum())
       .add_number("cycle_ms_square_sum", counts.cycle_ms_square_sum());
   write_estimate(writer, "success_rate", estimate_success_rate(counts));

@@ -16,6 +16,7 @@ proto::VersionCounts sum_version_counts(const Json& models, const std::string& v
         const auto get_count = [&](const char* key) { return entry.at(key).get<std::uint64_t>(); };
         sum.set_picked_count(sum.picked_count() + get_count("picked"));
         sum.set_failed_count(sum.failed_count() + get_count("failed"));
+        sum.set_untimed_pick_count(sum.untimed_pick_count() + get_count("untimed_picks"));
         sum.set_cycle_ms_sum(sum.cycle_ms_sum() + get_count("cycle_ms_sum"));
         sum.set_cycle_ms_square_sum(sum.cycle_ms_square_sum() + get_count("cycle_ms_square_sum"));
       }

@@ -18,9 +18,13 @@ struct CycleMean {
   double standard_error = 0;
 };
 
-// Requires two picks.
+std::uint64_t count_timed_picks(const proto::VersionCounts& counts) {
+  return counts.picked_count() - counts.untimed_pick_count();
+}
+
+// Requires two timed picks.
 CycleMean compute_cycle_mean(const proto::VersionCounts& counts) {
-  const auto count = static_cast<double>(counts.picked_count());
+  const auto count = static_cast<double>(count_timed_picks(counts));
   const double mean_ms = static_cast<double>(counts.cycle_ms_sum()) / count;
   const double square_mean = static_cast<double>(counts.cycle_ms_square_sum()) / count;
   return {mean_ms / 1e3,
@@ -29,7 +33,7 @@ CycleMean compute_cycle_mean(const proto::VersionCounts& counts) {
 
 std::optional<Estimate> bound_cycle_ratio(const proto::VersionCounts& baseline,
                                           const proto::VersionCounts& candidate, double width) {
-  if (std::min(baseline.picked_count(), candidate.picked_count()) < kMinComparedCount ||
+  if (std::min(count_timed_picks(baseline), count_timed_picks(candidate)) < kMinComparedCount ||
       std::min(baseline.cycle_ms_sum(), candidate.cycle_ms_sum()) == 0) {
     return std::nullopt;
   }
@@ -67,11 +71,11 @@ std::optional<Estimate> estimate_success_rate(const proto::VersionCounts& counts
 }
 
 std::optional<Estimate> estimate_cycle_time_s(const proto::VersionCounts& counts) {
-  if (counts.picked_count() < 2) {
+  if (count_timed_picks(counts) < 2) {
     return std::nullopt;
   }
   // Approximates Student's quantile.
-  const auto freedom = static_cast<double>(counts.picked_count() - 1);
+  const auto freedom = static_cast<double>(count_timed_picks(counts) - 1);
   const double width = kIntervalWidth + 2.4 / freedom + 8.4 / (freedom * freedom * freedom);
   const auto [seconds, standard_error] = compute_cycle_mean(counts);
   return Estimate{seconds, std::max(seconds - width * standard_error, 0.0),

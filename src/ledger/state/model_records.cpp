@@ -4,6 +4,7 @@
 
 #include "config/pools.h"
 #include "ledger/state/attempt_history.h"
+#include "ledger/state/attempt_traces.h"
 #include "ledger/state/task_attempts.h"
 #include "protocol/rollout_order.h"
 
@@ -12,8 +13,8 @@ namespace {
 
 // SiteRecord is written with nearly every command, so it stays small.
 constexpr int kMaxCountedVersionCount = 4;
-// Bounds the effect of a step of the leader's clock.
-constexpr std::int64_t kMaxCycleMs = 10min / 1ms;
+// Bounds the effect of one attempt that has waited for a person.
+constexpr std::uint64_t kMaxCycleMs = 10min / 1ms;
 
 proto::PoolModel& modify_pool_model(SiteHistory& history, const std::string& pool) {
   auto& models = *history.modify_record().mutable_pool_models();
@@ -124,8 +125,12 @@ void count_ended_attempt(const TaskTransaction& transaction, const proto::Task& 
     model.set_mixed_attempt_count(model.mixed_attempt_count() + 1);
   } else if (attempt->outcome() == proto::AttemptRecord::OUTCOME_PICKED) {
     proto::VersionCounts& counts = modify_version_counts(model, task.model_versions(0));
-    const auto cycle_ms = static_cast<std::uint64_t>(std::clamp<std::int64_t>(
-        attempt->end_delay_ms() - attempt->assign_delay_ms(), 0, kMaxCycleMs));
+    // The ledger's own times are of wall clocks, which can step, and differ between leaders.
+    const proto::AttemptTrace* trace = find_attempt_trace(task, task.attempt());
+    const bool is_timed = trace != nullptr && trace->has_timings();
+    const std::uint64_t cycle_ms =
+        is_timed ? std::min<std::uint64_t>(trace->timings().duration_ms(), kMaxCycleMs) : 0;
+    counts.set_untimed_pick_count(counts.untimed_pick_count() + (is_timed ? 0 : 1));
     counts.set_picked_count(counts.picked_count() + 1);
     counts.set_cycle_ms_sum(counts.cycle_ms_sum() + cycle_ms);
     counts.set_cycle_ms_square_sum(counts.cycle_ms_square_sum() + cycle_ms * cycle_ms);
