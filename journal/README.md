@@ -20,6 +20,7 @@ What was tried, with its numbers, including failures and wrong guesses. [`docs/`
 - [Full batches at a distance, and fresher plans](decisions/brain/fresh_plans.md)
 - [Held idle arms](decisions/brain/idle_hold.md)
 - [Explicit states for inputs, batches and workers](decisions/brain/input_states.md)
+- [Results that cross a change of owner](decisions/brain/results_across_owners.md)
 - [How many late chunks violate P5](decisions/brain/late_chunk_limit.md)
 - [Lost chunks, and the regressions of the late start](decisions/brain/lost_chunks.md)
 - [Overload by small packets](decisions/brain/packet_overload.md)

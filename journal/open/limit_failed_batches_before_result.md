@@ -1,6 +1,6 @@
 # An input can fail more batches than P8 allows
 
-**Open.** [Two further rules](../decisions/brain/input_states.md#p8) were tried for release 0.5.0, and not kept. 17 of the seeds 830000001-830015000 showed it, against 33 of 30,000 on release 0.3.0: the rate is unchanged. The longer first
+**Open.** [Three rules](../decisions/brain/results_across_owners.md) have nearly halved the rate, and that record lists what remains. Before them, [two further rules](../decisions/brain/input_states.md#p8) were tried for release 0.5.0, and not kept. 17 of the seeds 830000001-830015000 showed it, against 33 of 30,000 on release 0.3.0: the rate is unchanged. The longer first
 quarantine ([journal](../bugs/0.4.0/bug_quarantine_ends_before_restart.md)) then removed one of the six that were replayed.
 
 - **Cause:** the robot moves before any reply has told it of the failure. In seed 1802 its downlink is down for 2 s, while its input hangs twice

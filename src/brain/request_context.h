@@ -71,6 +71,11 @@ struct RequestContext {
     return std::clamp(delay, min_delay, max_delay);
   }
   [[nodiscard]] BrainTime get_last_packet_time() const { return arrival_time - decoding_time; }
+  // An earlier request of this boot has had no accepted chunk, and neither has a later one.
+  [[nodiscard]] bool follows_unserved_request() const {
+    return sequence.value >
+           std::max(plan_sequence, make_plan_sequence(get_boot_count(sequence), 0)).value + 1;
+  }
   // The last time at which a chunk can be sent, and at which it prevents fallback.
   [[nodiscard]] BrainTime get_deadline() const { return origin_time + max_delay - min_margin; }
   [[nodiscard]] BrainTime get_coverage_deadline() const {

@@ -138,6 +138,8 @@ struct RobotHeader {
   std::uint64_t scene_version = 0;
   Epoch verified_epoch;          // The newest grant whose MAC was checked.
   Epoch complete_request_epoch;  // Of the newest request that was not dropped.
+  // A previous owner may have run its input since its newest chunk, and this one has not.
+  bool has_unknown_result = false;
   InputCheck input_check = InputCheck::kUnchecked;
   Duration decoding_time{};  // Of its newest job; see DecodingStage.
   ClockMapping clock;

@@ -14,6 +14,8 @@ constexpr Duration kMaxCalibrationInterval = 1s;
 // A splice time allows for two standard deviations of the batch time, if the coverage permits. An
 // overrun only trims the chunk, so up to this much of the second one is left out.
 constexpr Duration kAcceptedTrimmedTime = 20ms;
+// Of the horizon: the longest calibration for a trial that no known failure requires.
+constexpr double kMaxCalibrationFraction = 0.05;
 // With more robots a plan takes milliseconds, so a change of speed waits for the periodic one.
 constexpr std::size_t kMaxReplannedRobotCount = 2000;
 
@@ -266,6 +268,24 @@ bool BatchDispatcher::select_batch(BrainTime now, std::size_t worker_index) {
   return false;
 }
 
+// The batch may be the second that this input fails. A trial for each robot of a failed brain would
+// overload the standbys, so P8 allows a third then.
+bool BatchDispatcher::require_free_trial(BrainTime now, std::size_t worker_index) {
+  RobotEntry* robot =
+      batch_robots_.size() == 1 ? state_.robots.find_robot(batch_robots_.front()) : nullptr;
+  if (robot == nullptr || !robot->has_unknown_result) {
+    return false;
+  }
+  const RequestContext& request = *state_.queue.find_request(batch_robots_.front());
+  const CostModel& cost_model = state_.workers.get_cost_model();
+  const bool is_calibration_short =
+      cost_model.has_samples() &&
+      cost_model.predict_likely_time(1) < scale_duration(request.horizon, kMaxCalibrationFraction);
+  return (is_calibration_short ||
+          !state_.workers.needs_calibration(now, worker_index, request.task_hash != 0)) &&
+         state_.isolation.require_trial(now, request);
+}
+
 void BatchDispatcher::start_batches(BrainTime now) {
   state_.dispatch_time = BrainTime::max();
   std::size_t first_index = 0;
@@ -279,7 +299,8 @@ void BatchDispatcher::start_batches(BrainTime now) {
       state_.dispatch_time = start_time;
       return;
     }
-    const bool is_trial = select_batch(now, *worker_index);
+    const bool is_trial =
+        select_batch(now, *worker_index) || require_free_trial(now, *worker_index);
     if (std::exchange(defers_suspects_, false) && batch_robots_.empty()) {
       continue;
     }
@@ -317,7 +338,7 @@ bool BatchDispatcher::confirm_trial(BrainTime now, const RequestContext& request
   if (replies_.refuse_if_quarantined(now, request)) {
     return false;
   }
-  const TrialPermission permission = state_.isolation.get_trial_permission(now, request);
+  const TrialPermission permission = state_.isolation.announce_trial(now, request);
   if (permission == TrialPermission::kMissing) {
     replies_.send_go_local(now, request, proto::GoLocal::REASON_DEADLINE);
   }
@@ -360,6 +381,7 @@ void BatchDispatcher::start_batch(BrainTime now, std::size_t worker_index, bool 
                              /*needs_policy_state=*/context.state_source == StateSource::kOwner);
       continue;
     }
+    robot->has_unknown_result = false;
     batch_entries_.push_back(robot);
     contexts.push_back(context);
     inputs.push_back(std::move(input));

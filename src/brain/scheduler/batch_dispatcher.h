@@ -32,6 +32,8 @@ class BatchDispatcher {
   [[nodiscard]] bool can_run_request(const RequestContext& request, BrainTime finish_time) const;
   // The layout of a request that has already waited for a batch of the queue's first robot.
   [[nodiscard]] std::optional<std::size_t> find_overtaken_layout(BrainTime now) const;
+  // Makes the selected batch a trial, if it holds only a robot with an unknown result.
+  bool require_free_trial(BrainTime now, std::size_t worker_index);
   // Otherwise the request is refused, or left to a copy of this brain.
   bool confirm_trial(BrainTime now, const RequestContext& request);
   void start_batch(BrainTime now, std::size_t worker_index, bool is_trial);

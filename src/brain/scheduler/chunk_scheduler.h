@@ -19,7 +19,10 @@ class ChunkScheduler {
   void set_driver_limits(const DriverLimits& limits) {
     state_.workers.set_driver_limits(decoding_.get_meter().restrict_limits(limits));
   }
-  void set_model_version(const std::string& version) { state_.timings.set_model_version(version); }
+  void set_model_version(const std::string& version) {
+    state_.timings.set_model_version(version);
+    state_.isolation.set_model_version_hash(state_.timings.get_model_version_hash());
+  }
   // Forgets all that it knows of the workers, which now load `version`. Requires that no batch
   // runs.
   void replace_model(const std::string& version);

@@ -62,10 +62,23 @@ void FaultIsolation::adopt_state(BrainTime now, const RequestContext& request, b
   }
 }
 
-TrialPermission FaultIsolation::get_trial_permission(BrainTime now,
-                                                     const RequestContext& request) const {
+bool FaultIsolation::require_trial(BrainTime now, const RequestContext& request) {
+  if (!is_excusing_) {
+    records_[request.robot_key].require_trials(now, 1);
+  }
+  return !is_excusing_;
+}
+
+TrialPermission FaultIsolation::announce_trial(BrainTime now, const RequestContext& request) {
+  const IsolationState carried_state = IsolationState::decode_bits(request.isolation_bits);
+  if (is_quarantined(now, request.robot_key)) {
+    records_[request.robot_key].quarantine.has_announced_trial = true;
+    return carried_state.remaining_time > 0s && !carried_state.is_task_specific
+               ? TrialPermission::kGranted
+               : TrialPermission::kMissing;
+  }
   const TrialToken own = get_state(now, request.robot_key, request.epoch, false).token;
-  const TrialToken carried = IsolationState::decode_bits(request.isolation_bits).token;
+  const TrialToken carried = carried_state.token;
   if (own.process_number == 0 || own == carried) {
     return TrialPermission::kGranted;
   }
@@ -94,7 +107,7 @@ IsolationState FaultIsolation::get_state(BrainTime now, RobotKey robot_key,
       .trial_count = record.trial_count,
       .is_from_canary = record.trial_count > 0 && is_excusing_ && !record.has_failed_proven_model};
   if (record.state == InputState::kQuarantined) {
-    state = {record.trial_count, quarantine.task_hash != 0,
+    state = {record.trial_count, quarantine.task_hash != 0 && !quarantine.has_announced_trial,
              std::max(quarantine.end_time, now) - now, quarantine.duration};
   }
   state.token.has_failed_trial = record.has_failed_trial;
@@ -153,7 +166,6 @@ void FaultIsolation::handle_finished_batch(BrainTime now, const FinishedBatch& b
       InputRecord& record = entry->second;
       stall_rate_ += record.overrun_count > 0 ? kStallRateWeight : 0;
       record.record_success(now, request, batch.is_trial());
-      record.has_failed_proven_model &= record.state != InputState::kTrusted;
       // The quarantine of a first slow trial starts no backoff.
       if (record.state != InputState::kQuarantined &&
           record.quarantine.duration < 2 * get_period()) {
@@ -225,6 +237,7 @@ void FaultIsolation::start_quarantine(BrainTime now, const RequestContext& reque
   record.start_quarantine(now, request, cost, cost * (lost_time > 0ns ? kFirstBackoffFactor : 1),
                           has_raised);
   record.quarantine.cause = shorten_cause(cause);
+  record.quarantine.model_version_hash = model_version_hash_;
   environment_.observe_quarantine({get_site_id(request.robot_key), get_robot_id(request.robot_key),
                                    record.quarantine.duration, record.quarantine.cause});
 }

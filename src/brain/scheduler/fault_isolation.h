@@ -32,16 +32,20 @@ class FaultIsolation {
       : environment_(environment),
         process_number_(static_cast<std::uint32_t>(random_value % 63) + 1) {}
   void update_config(const ControlConfig& control) { control_ = control; }
+  void set_model_version_hash(std::uint32_t hash) { model_version_hash_ = hash; }
   // While the model itself is on trial, a failure quarantines only a robot that also fails
   // another version.
   void set_excusing(bool is_excusing) { is_excusing_ = is_excusing; }
+  [[nodiscard]] bool is_excusing() const { return is_excusing_; }
 
   // Call it for each request. Takes over the IsolationState of a previous owner, or of this brain
   // before a restart, and requires a trial of the first task after a failure with a task.
   void adopt_state(BrainTime now, const RequestContext& request, bool is_new_lease,
                    bool is_failover);
-  [[nodiscard]] TrialPermission get_trial_permission(BrainTime now,
-                                                     const RequestContext& request) const;
+  // Without a known failure. Returns false if a failure here would prove nothing.
+  bool require_trial(BrainTime now, const RequestContext& request);
+  // Call it before a trial starts.
+  [[nodiscard]] TrialPermission announce_trial(BrainTime now, const RequestContext& request);
   // Set if the request must not reach the policy.
   [[nodiscard]] std::optional<Refusal> find_refusal(BrainTime now,
                                                     const RequestContext& request_context) const;
@@ -105,6 +109,7 @@ class FaultIsolation {
   std::uint32_t process_number_;
   ControlConfig control_;
   std::map<RobotKey, InputRecord> records_;
+  std::uint32_t model_version_hash_ = 0;
   bool is_excusing_ = false;
   bool had_failed_trial_task_ = false;
   BrainTime calibration_failure_time_ = BrainTime::min();

@@ -56,7 +56,7 @@ void InputRecord::record_success(BrainTime now, const RequestContext& request, b
   }
   quarantine.end_time = std::min(quarantine.end_time, now);
   state = InputState::kOnTrial;
-  needs_token = has_failed_trial = false;
+  needs_token = has_failed_trial = has_failed_proven_model = false;
   if (has_task) {
     task_trial_sequence.reset();
     quarantine.failed_task_hashes.clear();
@@ -146,6 +146,7 @@ void InputRecord::merge_quarantine(BrainTime now, const proto::Quarantine& messa
                   .end_time = get_end_time(now, message),
                   .duration = duration,
                   .cause = message.cause(),
+                  .model_version_hash = message.model_version_hash(),
                   .failed_task_hashes = {task_hashes.begin(), task_hashes.end()}};
     require_trials(now, message.is_cleared() ? 0 : 1);
     state = InputState::kQuarantined;
@@ -164,6 +165,7 @@ void InputRecord::encode_quarantine(BrainTime now, proto::Quarantine& message) c
   set_remaining_time(now, quarantine.end_time, message);
   message.set_duration_ms(static_cast<std::uint32_t>(quarantine.duration / 1ms));
   message.set_cause(quarantine.cause);
+  message.set_model_version_hash(quarantine.model_version_hash);
   message.set_is_cleared(state != InputState::kQuarantined);
   message.mutable_failed_task_hashes()->Add(quarantine.failed_task_hashes.begin(),
                                             quarantine.failed_task_hashes.end());

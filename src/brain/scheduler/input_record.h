@@ -30,12 +30,17 @@ struct Quarantine {
   BrainTime end_time = BrainTime::min();
   Duration duration{};
   std::string cause;
+  std::uint32_t model_version_hash = 0;  // As in proto::Quarantine.
   // The tasks of the failed trials since the robot's last success with a task.
   std::vector<std::uint64_t> failed_task_hashes;
   // By then the worker that the trial stopped has served again for as long as it was down.
   BrainTime recovery_time = BrainTime::min();
   BrainTime clearance_time = BrainTime::min();  // Of the newest one by a trial on this brain.
   bool is_imposed_here = false;
+  // Until the result of a trial for another task, the robot carries it as one for every task. The
+  // state of a quarantine has no room for a TrialToken, and its next owner must not repeat the
+  // trial.
+  bool has_announced_trial = false;
 };
 
 // A failed batch for which a robot is blamed, while a later event can still excuse the robot.
@@ -59,7 +64,8 @@ struct InputRecord {
   // Since the last success or quarantine, a timed trial has overrun, or its result was lost.
   bool has_failed_trial = false;
   bool needs_token = false;  // The next trial needs a request with this process's TrialToken.
-  bool has_failed_proven_model = false;  // It arrived with trials that no canary requires.
+  // It arrived with trials that no canary requires, and has passed none of them.
+  bool has_failed_proven_model = false;
   std::optional<Blame> blame;
   Quarantine quarantine;
 

@@ -70,9 +70,10 @@ IsolationState ReplySender::get_handover_state(BrainTime now, RobotKey robot_key
   const bool is_repeated = state.token.has_failed_trial != 0;
   if (batch->kind == BatchKind::kTimedTrial && (batch->is_overdue() || is_repeated)) {
     // The next owner must wait for the result, which the leader relays.
-    state.remaining_time = FaultIsolation::kFirstBackoffFactor *
-                           std::max(now - batch->start_time,
-                                    is_repeated ? state_.admission.get_control().horizon : 0ns);
+    const Duration lost_time = std::max(now - batch->start_time,
+                                        is_repeated ? state_.admission.get_control().horizon : 0ns);
+    state.remaining_time =
+        std::max(state.remaining_time, FaultIsolation::kFirstBackoffFactor * lost_time);
     // The doubled duration tells this quarantine from the previous one, which has ended.
     state.quarantine_duration = std::max(2 * state.quarantine_duration, state.remaining_time);
   }
@@ -308,6 +309,12 @@ void ReplySender::send_go_local(BrainTime now, const RequestContext& request_con
       get_handover_state(now, request_context.robot_key).encode_bits());
   if (is_input_fault(reason) && !state_.is_draining) {
     go_local.mutable_schedule()->clear_handover();
+  }
+  // Only the old version can show whose fault a canary's refusal is. A robot without coverage has
+  // reported the refusal to its leader, which compares the two results.
+  if (reason == proto::GoLocal::REASON_INPUT_REFUSED && state_.isolation.is_excusing() &&
+      request_context.task_hash != 0 && request_context.coverage == 0ns && !state_.is_draining) {
+    go_local.mutable_schedule()->set_handover(proto::RequestSchedule::HANDOVER_IF_CAPACITY);
   }
   state_.channels.send_message(now, request_context.robot_key, request_context.source, message,
                                kShortReplyLifetime);

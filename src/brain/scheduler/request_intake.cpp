@@ -159,7 +159,12 @@ void RequestIntake::handle_request(BrainTime now, ReceivedMessage& received, Rob
         kErrorRetryTime);
     return;
   }
+  robot.has_unknown_result =
+      (is_new_lease || robot.has_unknown_result) && request_context.follows_unserved_request();
   state_.isolation.adopt_state(now, request_context, is_new_lease, request.is_failover());
+  if (is_new_lease && request.has_overdue_result()) {
+    state_.isolation.require_trial(now, request_context);
+  }
   if (!replies_.refuse_if_quarantined(now, request_context)) {
     admit_request(now, request_context, robot, received);
   }

@@ -28,6 +28,7 @@ ChunkSession::ChunkSession(const SessionContext& context)
       encoder_(context, publisher_),
       timing_(context.options.horizon, cycle_, publisher_, context.message_sender.get_link()),
       deliveries_(context, timing_, publisher_),
+      results_(cycle_, timing_, context.leases.get_detector()),
       active_period_(cycle_.get_period()) {}
 
 void ChunkSession::handle_timeout(RobotTime now) {
@@ -154,6 +155,7 @@ Result<> ChunkSession::send_request(RobotTime now) {
   // Shared by all cores of a thread, so that a request allocates nothing and a core stays small.
   thread_local proto::UplinkMessage message;
   proto::ChunkRequest& request = *message.mutable_chunk_request();
+  results_.encode_request(now, request);
   encode_scheduling_fields(now, header.sequence, request);
   RETURN_IF_ERROR(encoder_.encode_request(
       header, snapshot, get_link().get_observation_budget(activity_), get_turnaround(), request));
@@ -265,6 +267,7 @@ void ChunkSession::handle_chunk(RobotTime now, const proto::Chunk& message) {
   const bool is_late = header.start_time < now;
   update_detector().handle_reply(now, !result && !is_late, message.schedule());
   deliveries_.handle_reply(now, is_late);
+  results_.record_reply(/*has_chunk=*/true);
   refusal_.record_chunk_result(result ? Result<>() : result.error());
   is_held_ = message.is_hold();
   cycle_.suspend_until(now);
@@ -315,6 +318,7 @@ void ChunkSession::handle_go_local(RobotTime now, const proto::GoLocal& message)
   FailoverDetector& detector = update_detector();
   detector.handle_reply(now, is_owner_failure(message), message.schedule());
   deliveries_.handle_reply(now, /*is_late=*/message.is_link_fault());
+  results_.record_reply(/*has_chunk=*/false);
   if (reason == Reason::REASON_DRAINING || reason == Reason::REASON_INVALID_GRANT) {
     detector.request_handover(now, proto::RequestSchedule::HANDOVER_REQUIRED);
   }
@@ -335,6 +339,7 @@ bool ChunkSession::accept_schedule(RobotTime now, const PendingRequest& request,
                                          schedule);
   if (header.lease.epoch != context_.leases.get_active_epoch() ||
       header.sequence < newest_replied_sequence_ || timing_.is_overtaken(now, send_time)) {
+    results_.record_late_reply(header.sequence, schedule);
     return false;
   }
   newest_replied_sequence_ = header.sequence;
@@ -399,10 +404,19 @@ void ChunkSession::handle_probe_reply(RobotTime now, proto::ProbeReply message) 
   message.set_has_capacity(deliveries_.accepts_standby(
       now, message, cycle_.get_newest_sequence() > newest_replied_sequence_));
   const bool was_owner_silent = update_detector().is_owner_silent();
+  const bool was_leaving = update_detector().get_state() == FailoverDetector::State::kLeaving;
   const GrantManager::Change change = context_.leases.handle_probe_reply(now, message);
+  if (change == GrantManager::Change::kNewOwner ||
+      (change == GrantManager::Change::kNewOwnerAfterFailover && was_leaving &&
+       !was_owner_silent)) {
+    results_.await_result(newest_replied_sequence_);
+  }
   if (const auto& grant = context_.leases.get_active_grant();
-      is_outdated && grant && grant->lease.brain_id.value == message.brain_id()) {
-    refusal_.record_outdated_owner();
+      grant && grant->lease.brain_id.value == message.brain_id()) {
+    results_.record_probe_reply(message, newest_replied_sequence_);
+    if (is_outdated) {
+      refusal_.record_outdated_owner();
+    }
   }
   if (change != GrantManager::Change::kOwnerReplied) {
     handle_lease_change(now, change);
@@ -468,28 +482,6 @@ FailoverDetector& ChunkSession::update_detector() {
   FailoverDetector& detector = context_.leases.get_detector();
   detector.set_timing(timing_.get_detector_timing());
   return detector;
-}
-
-SessionState ChunkSession::get_state(RobotTime now) const {
-  // The wait for the first chunk of a new scene is not a loss of cloud control.
-  const bool is_refused = refusal_.is_refused();
-  const bool is_served =
-      publisher_.get_newest_header().sequence != PlanSequence{} && !is_refused &&
-      now < newest_reply_time_ + get_period() + std::max(get_period(), get_turnaround());
-  if (now < publisher_.get_coverage_end() || is_served) {
-    return SessionState::kCloud;
-  }
-  if (is_refused && !context_.leases.get_detector().is_owner_silent()) {
-    return SessionState::kRefused;
-  }
-  return newest_replied_sequence_ == PlanSequence{} ? SessionState::kStarting
-                                                    : SessionState::kNoReply;
-}
-
-std::string ChunkSession::get_refusal(SessionState state) const {
-  const std::string fault =
-      state == SessionState::kCloud || lacks_input() ? std::string() : deliveries_.describe_fault();
-  return fault.empty() ? refusal_.get_description(state) : fault;
 }
 
 bool ChunkSession::needs_new_boot() const {

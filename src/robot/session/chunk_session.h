@@ -8,6 +8,7 @@
 #include "robot/session/refusal_state.h"
 #include "robot/session/request_cycle.h"
 #include "robot/session/request_encoder.h"
+#include "robot/session/result_tracker.h"
 #include "robot/session/session_context.h"
 #include "robot/session/session_timing.h"
 
@@ -101,6 +102,7 @@ class ChunkSession {
   RefusalState refusal_;
   SessionTiming timing_;
   DeliveryMonitor deliveries_;
+  ResultTracker results_;
   Duration active_period_;
   Duration start_delay_{};
   PlanSequence reserved_sequence_;

@@ -189,11 +189,15 @@ std::optional<float> FailoverDetector::get_offered_load() const {
 
 FailoverDetector::Decision FailoverDetector::handle_owner_reply(RobotTime now, std::uint32_t round,
                                                                 const proto::ProbeReply& reply) {
+  const bool is_timely = RobotTime{Duration{reply.send_time_ns()}} >= now - timing_.round_trip;
+  // An owner that has restarted knows nothing of the robot until its next request.
+  if (reply.trial_count() != 0 && (is_timely || is_current_round(round))) {
+    trial_count_ = reply.trial_count();
+  }
   if (!is_current_round(round)) {
     // A timely report that the owner cannot serve holds in any state. The pending chunk of a
     // draining owner requires the handover itself.
-    if (!reply.can_serve() && (reply.pending_sequence() == 0 || reply.is_stalled()) &&
-        RobotTime{Duration{reply.send_time_ns()}} >= now - timing_.round_trip) {
+    if (!reply.can_serve() && (reply.pending_sequence() == 0 || reply.is_stalled()) && is_timely) {
       request_handover(now, proto::RequestSchedule::HANDOVER_REQUIRED);
     }
     return Decision::kStay;
@@ -204,8 +208,6 @@ FailoverDetector::Decision FailoverDetector::handle_owner_reply(RobotTime now, s
   owner_ = {};
   service_.reply_time = now;
   service_.hold_time = 1ms * reply.planned_hold_time_ms();
-  // An owner that has restarted knows nothing of the robot until its next request.
-  trial_count_ = reply.trial_count() != 0 ? reply.trial_count() : trial_count_;
   // A draining owner's pending chunk renews the coverage, and requires the handover too.
   const bool can_serve =
       reply.can_serve() || (state_ != kLeaving && reply.pending_sequence() != 0 &&

@@ -74,6 +74,7 @@ class FailoverDetector {
 
   // The owner's newest RequestSchedule.trial_count. It outlives the owner, to reach the next one.
   [[nodiscard]] std::uint32_t get_trial_count() const { return trial_count_; }
+  void set_trial_count(std::uint32_t trial_count) { trial_count_ = trial_count; }
   // The owner's planned one; 0 if unknown.
   [[nodiscard]] Duration get_hold_time() const { return service_.hold_time; }
   [[nodiscard]] State get_state() const { return state_; }

@@ -63,6 +63,13 @@ void RequestCycle::schedule_retry() {
   }
 }
 
+std::span<const PendingRequest> RequestCycle::list_requests_after(PlanSequence sequence) const {
+  return {
+      std::ranges::find_if(
+          requests_, [&](const PendingRequest& entry) { return entry.header.sequence > sequence; }),
+      requests_.end()};
+}
+
 PlanSequence RequestCycle::add_request(const PendingRequest& request) {
   PlanSequence expired_sequence;
   std::erase_if(requests_, [&](const PendingRequest& other) {

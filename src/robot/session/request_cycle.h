@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "fleetbrain/robot_types.h"
@@ -24,7 +25,8 @@ class RequestCycle {
 
   // In the past if a request is due.
   [[nodiscard]] RobotTime get_next_request_time() const {
-    return std::max({resume_time_, earliest_time_, std::min(extra_time_, get_periodic_time())});
+    return std::max({resume_time_, deferral_end_time_, earliest_time_,
+                     std::min(extra_time_, get_periodic_time())});
   }
   [[nodiscard]] RobotTime get_periodic_time() const {
     return std::max(std::min(periodic_time_, invited_time_), previous_time_ + min_period_);
@@ -50,8 +52,12 @@ class RequestCycle {
   void reset_backoff() { retry_gap_ = min_gap_; }
   // No request is sent before `time`. A time in the past ends the suspension.
   void suspend_until(RobotTime time) { resume_time_ = time; }
+  // The same, independently of suspend_until.
+  void defer_requests(RobotTime time) { deferral_end_time_ = time; }
 
   [[nodiscard]] PlanSequence get_newest_sequence() const { return newest_sequence_; }
+  // Those without a reply, in ascending order of sequence.
+  [[nodiscard]] std::span<const PendingRequest> list_requests_after(PlanSequence sequence) const;
   // Returns the highest sequence that has now expired without a reply, or 0.
   PlanSequence add_request(const PendingRequest& request);
   // Removes and returns the request that a reply refers to, unless the reply is unexpected or
@@ -83,6 +89,7 @@ class RequestCycle {
   RobotTime previous_time_ = kDistantPast;
   RobotTime earliest_time_ = kDistantPast;
   RobotTime resume_time_ = kDistantPast;
+  RobotTime deferral_end_time_ = kDistantPast;
   PlanSequence newest_sequence_;
   std::vector<PendingRequest> requests_;  // In ascending order of sequence.
 };

@@ -2,6 +2,7 @@
 
 #include "brain/brain_harness.h"
 #include "brain/scheduler/isolation_state.h"
+#include "protocol/chunk_timing.h"
 
 namespace fleetbrain {
 namespace {
@@ -337,6 +338,68 @@ TEST_F(FaultIsolationTest, RobotThatHasLostItsTaskGetsATrialAtOnce) {
   run_for(600ms);
   EXPECT_TRUE(robot.replies.back().has_chunk());
   EXPECT_EQ(core->get_status(now).quarantined_robot_count, 0);
+}
+
+TEST_F(FaultIsolationTest, RobotCarriesAQuarantineForEveryTaskDuringTheTrialForAnotherTask) {
+  Robot& robot = start_fleet();
+  robot.has_task = true;
+  robot.effect = kCrash;
+  run_for(3s);
+  ASSERT_TRUE(IsolationState::decode_bits(robot.isolation_bits).is_task_specific);
+  robot.has_task = false;
+  robot.effect = kHang;
+  for (int step = 0; step < 1000 && effect_count == 2; ++step) {
+    run_for(1ms);
+  }
+  ASSERT_EQ(effect_count, 3);
+  const IsolationState carried = IsolationState::decode_bits(robot.isolation_bits);
+  EXPECT_FALSE(carried.is_task_specific);
+  EXPECT_GT(carried.remaining_time, 4s);
+}
+
+TEST_F(FaultIsolationTest, QuarantineNamesItsModelVersion) {
+  model_version = "v1";
+  update_config({}, 8);
+  start_fleet().effect = kCrash;
+  run_for(3s);
+  EXPECT_EQ(get_load_report().second.quarantines().at(0).model_version_hash(),
+            hash_model_version("v1"));
+}
+
+TEST_F(FaultIsolationTest, OverdueResultOfAPreviousOwnerRequiresATrialUnderLoad) {
+  start_fleet();
+  Robot& robot = add_robot();
+  robot.effect = kCrash;
+  proto::UplinkMessage message = make_request(robot);
+  message.mutable_chunk_request()->set_has_overdue_result(true);
+  send_message(robot, message);
+  run_for(500ms);
+  EXPECT_EQ(effect_count, 1);
+  EXPECT_EQ(get_refusal(robot).reason(), GoLocal::REASON_QUARANTINED);
+}
+
+TEST(UnknownResultTest, BatchOfOneIsATrialIfAPreviousOwnerMayHaveRunTheInput) {
+  for (const auto& [has_lost_request, has_neighbor] :
+       {std::pair{true, false}, std::pair{false, false}, std::pair{true, true}}) {
+    FaultIsolationHarness brain;
+    BrainHarness::Robot& first_robot = brain.add_robot();
+    brain.send_message(first_robot, brain.make_request(first_robot));
+    brain.run_for(20ms);
+    BrainHarness::Robot& robot = brain.add_robot();
+    robot.effect = kCrash;
+    if (has_neighbor) {
+      brain.send_message(first_robot, brain.make_request(first_robot));  // Occupies the worker.
+      BrainHarness::Robot& neighbor = brain.add_robot();
+      brain.send_message(neighbor, brain.make_request(neighbor));
+    }
+    robot.request_times.resize(has_lost_request ? 2 : 1);  // A boot's first counter is 1.
+    brain.send_message(robot, brain.make_request(robot));
+    brain.run_for(80ms);
+    EXPECT_EQ(brain.effect_count, 1);
+    EXPECT_EQ(brain.core->get_status(brain.now).quarantined_robot_count,
+              has_lost_request && !has_neighbor ? 1 : 0)
+        << testing::PrintToString(brain.batch_sizes);
+  }
 }
 
 TEST_F(FaultIsolationTest, PolicyThatIsSlowForAllRobotsQuarantinesNone) {

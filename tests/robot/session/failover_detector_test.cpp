@@ -52,6 +52,18 @@ TEST_F(FailoverDetectorTest, PlannedMoveWaitsForAReplyIfTheCoverageIsTooShort) {
   }
 }
 
+TEST_F(FailoverDetectorTest, TimelyReplyToAnEarlierRoundSetsTheTrialCount) {
+  detector.suspect_owner(now);
+  const std::uint32_t round = start_next_round();
+  reply.set_send_time_ns(to_nanoseconds(now));
+  reply.set_trial_count(1);
+  detector.reset_owner();
+  detector.handle_owner_reply(now + 6ms, round, reply);
+  EXPECT_EQ(detector.get_trial_count(), 0);
+  detector.handle_owner_reply(now + 5ms, round, reply);
+  EXPECT_EQ(detector.get_trial_count(), 1);
+}
+
 TEST_F(FailoverDetectorTest, AwaitsADrainingOwnersChunkOnlyIfTheCoverageIsTooShort) {
   const struct {
     Duration coverage;
