@@ -2,6 +2,7 @@
 
 #include "ledger/ledger_fixture.h"
 #include "ledger/state/model_records.h"
+#include "protocol/chunk_timing.h"
 #include "protocol/rollout_order.h"
 
 namespace fleetbrain {
@@ -84,6 +85,18 @@ TEST_F(RolloutTest, PickAndAttemptNameTheVersionWithoutARollout) {
   EXPECT_EQ(get_version_counts(get_model().model(), "v1").picked_count(), 1);
 }
 
+TEST_F(RolloutTest, CycleTimeIsTheRobotsOwnAndAPickWithoutOneIsUntimed) {
+  run_attempt(robot, 1, Outcome::KIND_PICKED);
+  submit_task("timed", {.robot_id = 1});
+  robot.add_outcome(robot.start_task(), Outcome::KIND_PICKED);
+  robot.state.mutable_outcomes(0)->mutable_trace()->mutable_timings()->set_duration_ms(1234);
+  robot.send_sync();
+  const proto::VersionCounts counts = get_version_counts(get_model().model(), "v1");
+  EXPECT_EQ(counts.picked_count(), 2);
+  EXPECT_EQ(counts.untimed_pick_count(), 1);
+  EXPECT_EQ(counts.cycle_ms_sum(), 1234);
+}
+
 TEST_F(RolloutTest, HeldStageOutlastsALeaderAndEndsByAnApproval) {
   start_rollout();
   site.crash_leader();
@@ -157,6 +170,104 @@ TEST_F(RolloutTest, VersionWithoutAPickEndsNoStageAndIsRolledBackWithoutABaselin
   }
   run_robots(1s);
   EXPECT_THAT(get_model().model().rollout().stop_reason(), HasSubstr("failed 15 of 15"));
+}
+
+TEST_F(RolloutTest, VersionGetsHalfOfTheBrainsUntilItsFirstPick) {
+  proto::LedgerRequest request;
+  proto::Rollout& rollout = *request.mutable_change_model()->mutable_rollout();
+  rollout.set_new_version("v2");
+  rollout.set_max_slowdown_percent(20);
+  rollout.set_min_attempt_count(2);
+  rollout.add_stages()->set_percent(100);
+  ASSERT_EQ(site.call_ledger(request).status(), LedgerResponse::STATUS_OK);
+  run_robots(20s);
+  EXPECT_EQ(count_brains("v2"), 2);
+  run_attempt(robot, 1, Outcome::KIND_PICKED);
+  run_robots(20s);
+  EXPECT_EQ(count_brains("v2"), 4);
+}
+
+class RefusingCanaryTest : public RolloutTest {
+ protected:
+  // The canary refuses robot 1's task, and the old version does if `is_task_bad`.
+  void run_refused_attempt(const std::string& task_id, bool is_task_bad) {
+    ASSERT_EQ(get_owner_version(1), "v2");
+    submit_task(task_id, {.robot_id = 1});
+    const auto assignment = robot.start_task();
+    robot.state.set_control_state(proto::SyncRequest::CONTROL_STATE_REFUSED);
+    robot.state.set_go_local_reason(proto::GoLocal::REASON_INPUT_REFUSED);
+    ASSERT_TRUE(robot.send_sync().move_to_standby());
+    robot.state.set_active_epoch(robot.state.standby_epoch());
+    robot.state.clear_standby_epoch();
+    if (is_task_bad) {
+      run_robots(1s);
+      robot.report_outcome(assignment, Outcome::KIND_FAILED);
+    }
+    robot.state.set_control_state(proto::SyncRequest::CONTROL_STATE_CLOUD);
+    robot.state.clear_go_local_reason();
+    if (!is_task_bad) {
+      run_robots(1s);
+      EXPECT_EQ(get_owner_version(1), "v1");
+      robot.report_outcome(assignment, Outcome::KIND_PICKED);
+    }
+    cancel_task(task_id);
+    run_robots(8s);
+  }
+};
+
+TEST_F(RefusingCanaryTest, ThirdTaskThatOnlyTheOldVersionServesStopsTheRollout) {
+  start_rollout();
+  for (const char* task_id : {"a", "b", "c"}) {
+    EXPECT_TRUE(is_rollout_running(get_model().model().rollout()));
+    run_refused_attempt(task_id, /*is_task_bad=*/false);
+  }
+  EXPECT_THAT(get_model().model().rollout().stop_reason(), HasSubstr("no usable chunk in 3"));
+}
+
+TEST_F(RefusingCanaryTest, TasksThatBothVersionsRefuseStopNoRollout) {
+  start_rollout();
+  for (const char* task_id : {"a", "b", "c"}) {
+    run_refused_attempt(task_id, /*is_task_bad=*/true);
+  }
+  EXPECT_TRUE(is_rollout_running(get_model().model().rollout()));
+}
+
+class VersionQuarantineTest : public RolloutTest {
+ protected:
+  // Returns the number of quarantines in force that the reply relays.
+  std::ptrdiff_t report_quarantines(const std::map<std::uint32_t, std::string>& versions) {
+    proto::LedgerRequest request;
+    proto::LoadReport& report = *request.mutable_load_report();
+    report.set_model_version(site.model_versions[BrainId{0}]);
+    report.set_can_serve(true);
+    for (const auto& [robot_id, version] : versions) {
+      proto::Quarantine& quarantine = *report.add_quarantines();
+      quarantine.set_robot_id(robot_id);
+      quarantine.set_sequence(1);
+      quarantine.set_remaining_ms(60'000);
+      quarantine.set_model_version_hash(hash_model_version(version));
+    }
+    return std::ranges::count_if(
+        site.call_ledger(request).load_report_reply().quarantines(),
+        [](const proto::Quarantine& quarantine) { return quarantine.remaining_ms() > 0; });
+  }
+  std::ptrdiff_t count_after_rollback(const std::map<std::uint32_t, std::string>& versions) {
+    start_rollout();
+    report_quarantines(versions);
+    run_robots(1s);
+    EXPECT_EQ(report_quarantines({}), versions.size());
+    change_model(ModelRequest::ACTION_ROLL_BACK, "v2");
+    run_robots(8s);
+    return report_quarantines({});
+  }
+};
+
+TEST_F(VersionQuarantineTest, RollbackEndsTheQuarantinesOfItsVersionOnly) {
+  EXPECT_EQ(count_after_rollback({{1, "v2"}, {2, "v2"}, {3, "v1"}}), 1);
+}
+
+TEST_F(VersionQuarantineTest, OnlyQuarantineOfAVersionOutlastsItsRollback) {
+  EXPECT_EQ(count_after_rollback({{1, "v2"}, {2, "v1"}}), 2);
 }
 
 class OldLedgerRolloutTest : public RolloutTest {

@@ -99,4 +99,25 @@ In a later sample (seed 242), an arm that a NaN version refused stayed on it for
 and then dropped the advice, as for any robot with an input fault. A move to another version is now exempt, unless the robot is in quarantine.
 A refused robot also leaves a stopped version during its attempt, whatever has stopped it.
 
-The fuzzer still draws no faulty version, because that [raises its failure rate](../../open/limit_faulty_versions.md).
+## A version that fails every task
+
+With a faulty version in every seed, 9 of 300 failed, and 7 of 1,000 without NaN. A first stage of 100% was no canary when its first task arrived, so it quarantined robots for 5 to 28 s beyond its stop.
+A brain called NaN a fault only after three robots, and fewer were refused for minutes.
+
+| Option | Verdict |
+|---|---|
+| A stopped version's quarantines are void | Not alone. A poisonous input stops a sound version that has most brains, and the old version's trial would be its third failed batch |
+| The same if the version has quarantined several robots, once no brain serves it | Kept. `Quarantine` names its version |
+| A brain whose version has served no task blames no robot | Rejected by reasoning: with that version on every brain, a robot's trial after a stall could run nowhere |
+| **Until its first pick, a version gets at most half of the brains** | Chosen, for a first stage that awaits attempts. The canary's rules then cover it |
+| **A robot that a canary refuses moves to the old version during its attempt** | Chosen. Three attempts that the old version then serves stop the rollout, if they outnumber the picks; otherwise they count as failures. A task that both refuse counts for nothing |
+
+The seeds 1-1000, each with a rollout, and 70% with a version that refuses, returns NaN, raises, stalls, crashes, hangs or is 50% slower:
+
+| Rules | Failed |
+|---|---|
+| The limit of half, and leave to move. The robot's goal was still the canary, so it stayed | 31, all P4 |
+| Its goal is the old version. A passed trial ends the evidence that lets a canary quarantine a robot (seed 329) | 8, all P4; 5 had a refusing version |
+
+The ledger's advice is lost if the owner's next refusal arrives before the standby's reply, as on a long link (seed 10069346). The canary therefore also offers the move itself, once the robot has no coverage.
+The checker now fails a seed in which such a version completes its rollout, or quarantines a robot without a bad input. 3% of the seeds draw a faulty version. [What remains](../../open/limit_faulty_versions.md).

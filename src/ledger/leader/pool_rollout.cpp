@@ -25,9 +25,13 @@ constexpr Duration kMinStageDuration = 1s;
 // by this factor, because idle robots have less demand than they will have.
 constexpr double kMaxVersionLoad = 0.85;
 constexpr double kMaxShareFactor = 4;
+// Up to this fraction of the brains, the old version can take over all robots of the new one.
+constexpr double kMaxCanaryFraction = 0.5;
 constexpr std::uint64_t kMinSlowdownBatchCount = 20;
 // A version that picks half of its items starts with this many failures once in 30,000 rollouts.
 constexpr std::uint64_t kMaxInitialFailureCount = 15;
+// Two robots can have bad inputs that end while the robots move.
+constexpr std::uint64_t kMinRegressionCount = 3;
 // A smaller slowdown can come from the error of the cost model.
 constexpr double kMinOverloadSlowdown = 1.05;
 
@@ -53,8 +57,18 @@ std::optional<proto::Rollout> PoolRollout::update_plan(BrainTime now, const prot
     return std::nullopt;
   }
   if (!is_planned(model.rollout())) {
-    slowdown_ = is_same_rollout(rollout_, model.rollout()) ? slowdown_ : std::nullopt;
+    if (!is_same_rollout(rollout_, model.rollout())) {
+      slowdown_.reset();
+      refused_attempts_.clear();
+      regression_count_ = 0;
+    }
     rollout_ = model.rollout();
+    stage_start_time_.reset();
+  }
+  const bool is_unproven = rollout_.stage_index() == 0 && rollout_.min_attempt_count() > 0 &&
+                           get_version_counts(model, rollout_.new_version()).picked_count() == 0;
+  if (std::exchange(is_unproven_, is_unproven) && !is_unproven &&
+      get_stage_fraction() > kMaxCanaryFraction) {
     stage_start_time_.reset();
   }
   std::erase_if(sync_times_,
@@ -70,7 +84,7 @@ std::optional<proto::Rollout> PoolRollout::update_plan(BrainTime now, const prot
   choose_canaries(brains, control);
   const auto old_count = count_serving_brains(brains, rollout_.old_version());
   is_canary_ = !is_rollout_complete(rollout_) && old_count > 0 &&
-               count_serving_brains(brains, rollout_.new_version()) <= old_count;
+               (is_unproven_ || count_serving_brains(brains, rollout_.new_version()) <= old_count);
   const auto unsettled_count = std::ranges::count_if(brains, [&](const RolloutBrain& brain) {
     return brain.is_changing() || brain.report.model_version() != get_stable_version(rollout_);
   });
@@ -121,9 +135,24 @@ std::size_t PoolRollout::collect_suspicions(BrainTime now, const std::vector<Rol
   return count;
 }
 
-void PoolRollout::record_service(BrainTime now, RobotId robot_id, const std::string& version) {
-  if (now >= service_start_time_ && version == rollout_.old_version()) {
+void PoolRollout::record_service(BrainTime now, RobotId robot_id, const std::string& version,
+                                 std::uint64_t attempt) {
+  const auto refusal = refused_attempts_.extract(robot_id);
+  if (version != rollout_.old_version()) {
+    return;
+  }
+  regression_count_ += refusal && refusal.mapped() == attempt ? 1 : 0;
+  if (now >= service_start_time_) {
     served_robots_.insert(robot_id);
+  }
+}
+
+void PoolRollout::record_refusal(RobotId robot_id, const std::string& version,
+                                 std::uint64_t attempt) {
+  if (version == rollout_.new_version() && attempt != 0) {
+    refused_attempts_[robot_id] = attempt;
+  } else if (version == rollout_.old_version()) {
+    refused_attempts_.erase(robot_id);
   }
 }
 
@@ -139,8 +168,10 @@ bool PoolRollout::is_planned(const proto::Rollout& rollout) const {
 }
 
 bool PoolRollout::is_aborted(const std::string& version, bool is_refused) const {
-  return version == rollout_.new_version() &&
-         (rollout_.aborts_attempts() || (is_refused && is_rollout_stopped(rollout_)));
+  // The next rollout can start while brains still have the version of a stopped one.
+  return (version == rollout_.new_version() && rollout_.aborts_attempts()) ||
+         (is_refused && !version.empty() && version != rollout_.old_version() &&
+          (is_canary_ || is_rollout_stopped(rollout_)));
 }
 
 std::uint64_t PoolRollout::hash_robot(RobotId robot_id) const {
@@ -157,15 +188,18 @@ double PoolRollout::get_stage_fraction() const {
 std::size_t PoolRollout::count_stage_brains(std::size_t brain_count) const {
   const double listed_fraction = static_cast<double>(listed_robots_.size()) /
                                  static_cast<double>(std::max<std::size_t>(sync_times_.size(), 1));
-  const double fraction = std::max(get_stage_fraction(), listed_fraction);
-  if (fraction <= 0 || get_stage_fraction() >= 1 || brain_count == 0) {
+  // A version that never works then meets its first task as a canary.
+  const double max_fraction = is_unproven_ && brain_count > 1 ? kMaxCanaryFraction : 1;
+  const double stage_fraction = std::min(get_stage_fraction(), max_fraction);
+  const double fraction = std::max(stage_fraction, std::min(listed_fraction, max_fraction));
+  if (fraction <= 0 || stage_fraction >= 1 || brain_count == 0) {
     return fraction > 0 ? brain_count : 0;
   }
   // With two, a canary's standby has its version too.
   const auto count =
       static_cast<std::size_t>(std::ceil(fraction * static_cast<double>(brain_count) - 1e-9));
   return std::min(std::max(count, std::min<std::size_t>(brain_count / 2, 2)),
-                  fraction <= 0.5 ? brain_count / 2 : brain_count - 1);
+                  fraction <= kMaxCanaryFraction ? brain_count / 2 : brain_count - 1);
 }
 
 // The canaries follow the brains: neither version gets more robots than its brains carry.
@@ -224,13 +258,19 @@ std::string PoolRollout::get_robot_version(RobotId robot_id) const {
   if (is_canary && has_new_brain_) {
     return rollout_.new_version();
   }
-  return has_old_brain_ ? rollout_.old_version() : "";
+  return get_old_version();
 }
 
 std::string PoolRollout::judge_version(const proto::PoolModel& model,
                                        const std::vector<RolloutBrain>& brains) {
   const proto::VersionCounts& baseline = get_version_counts(model, rollout_.old_version());
-  const proto::VersionCounts& candidate = get_version_counts(model, rollout_.new_version());
+  proto::VersionCounts candidate = get_version_counts(model, rollout_.new_version());
+  if (regression_count_ >= kMinRegressionCount && regression_count_ > candidate.picked_count()) {
+    return fmt::format("had no usable chunk in {} attempts that version {} then served",
+                       regression_count_, rollout_.old_version());
+  }
+  // The ledger counts an attempt that has run both versions for neither.
+  candidate.set_failed_count(candidate.failed_count() + regression_count_);
   // A small fleet can have too few attempts of the old version for a comparison.
   const bool never_picks = candidate.picked_count() == 0 &&
                            candidate.failed_count() >= kMaxInitialFailureCount &&

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "ledger/leader/switch_planner.h"
+#include "protocol/rollout_order.h"
 
 namespace fleetbrain {
 
@@ -18,8 +19,11 @@ class PoolRollout {
 
   // For each boot and sync.
   void record_robot(BrainTime now, RobotId robot_id) { sync_times_[robot_id] = now; }
-  // For each sync of a robot that runs the chunks of an owner with `version`.
-  void record_service(BrainTime now, RobotId robot_id, const std::string& version);
+  // For each sync of a robot that runs the chunks of an owner with `version`, or whose input that
+  // owner refuses. `attempt` is 0 without a task.
+  void record_service(BrainTime now, RobotId robot_id, const std::string& version,
+                      std::uint64_t attempt);
+  void record_refusal(RobotId robot_id, const std::string& version, std::uint64_t attempt);
   // Call it a few times a second. Returns the rollout to commit, if that should change.
   std::optional<proto::Rollout> update_plan(BrainTime now, const proto::PoolModel& model,
                                             const std::vector<RolloutBrain>& brains,
@@ -27,6 +31,14 @@ class PoolRollout {
 
   // Empty until the plan knows the robots.
   [[nodiscard]] std::string get_robot_version(RobotId robot_id) const;
+  // The new version of a stopped rollout, once no brain serves it; otherwise empty.
+  [[nodiscard]] std::string get_removed_version() const {
+    return is_rollout_stopped(rollout_) && !has_new_brain_ ? rollout_.new_version() : "";
+  }
+  // Empty unless a brain serves it.
+  [[nodiscard]] std::string get_old_version() const {
+    return has_old_brain_ ? rollout_.old_version() : "";
+  }
   // A version on trial is a failure domain, so no standby should have it. Empty for the owner's.
   [[nodiscard]] std::string get_standby_version() const {
     return is_canary_ ? rollout_.old_version() : "";
@@ -66,7 +78,11 @@ class PoolRollout {
   std::string suspicion_;  // As in ModelReport, of any brain. It suspends the rollout.
   // By then, the suspects' chunks from before the suspicion have expired.
   BrainTime service_start_time_ = BrainTime::max();
-  std::set<RobotId> served_robots_;  // By the old version, since then.
+  std::set<RobotId> served_robots_;                              // By the old version, since then.
+  std::unordered_map<RobotId, std::uint64_t> refused_attempts_;  // By the new version.
+  std::uint64_t regression_count_ = 0;  // Of those attempts, the ones that the old version served.
+  // The first stage awaits attempts, and the new version has not picked an item.
+  bool is_unproven_ = false;
   bool has_new_brain_ = false;
   bool has_old_brain_ = false;
   bool is_canary_ = false;                     // As in ModelDirective.

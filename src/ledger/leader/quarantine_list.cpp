@@ -1,6 +1,9 @@
 #include "ledger/leader/quarantine_list.h"
 
+#include <vector>
+
 #include "config/brain_directory.h"
+#include "protocol/chunk_timing.h"
 #include "protocol/quarantine.h"
 
 namespace fleetbrain {
@@ -84,6 +87,23 @@ void QuarantineList::end_quarantine(BrainTime now, RobotId robot_id) {
     entry->second.is_released = true;
   }
   end_task_delays(robot_id.value);
+}
+
+void QuarantineList::end_version_quarantines(BrainTime now, const RobotRegistry& robots,
+                                             const std::string& pool, const std::string& version) {
+  const std::uint32_t version_hash = hash_model_version(version);
+  std::vector<RobotId> robot_ids;
+  for (const auto& [robot_id, entry] : entries_) {
+    if (entry.message.model_version_hash() == version_hash &&
+        robots.get_robot(RobotId{robot_id}).pool() == pool) {
+      robot_ids.push_back(RobotId{robot_id});
+    }
+  }
+  if (robot_ids.size() > 1) {
+    for (const RobotId robot_id : robot_ids) {
+      end_quarantine(now, robot_id);
+    }
+  }
 }
 
 bool QuarantineList::is_task_delayed(BrainTime now, const std::string& task_id) const {

@@ -23,6 +23,11 @@ class QuarantineList {
   [[nodiscard]] std::uint64_t get_sequence(RobotId robot_id) const;
   // Ends the robot's quarantine, if it has one, on every brain.
   void end_quarantine(BrainTime now, RobotId robot_id);
+  // A rollback has removed `version` from `pool`. Ends the quarantines that it has imposed there,
+  // if it has imposed several. One alone can be right, and a further trial would be P8's third
+  // failure.
+  void end_version_quarantines(BrainTime now, const RobotRegistry& robots, const std::string& pool,
+                               const std::string& version);
   [[nodiscard]] bool is_quarantined(BrainTime now, RobotId robot_id) const;
   // These are true while a worker recovers from the failed trial of that task, or from the second
   // in a row of that robot's tasks. Another attempt could stop the remaining workers.

@@ -219,8 +219,8 @@ void RobotCallHandler::handle_sync(BrainTime now, const proto::RobotCall& call,
     advice.moves_to_standby = !context_.state.get_robots().get_robot(robot_id).has_takeover() &&
                               plan_sync_leases(now, context_, call, plan);
     plan_attempt(now, sync, advice.moves_to_standby, plan);
-    if (is_cloud(sync)) {
-      rollouts_.record_service(now, robot_id);
+    if (is_cloud(sync) || sync.go_local_reason() == proto::GoLocal::REASON_INPUT_REFUSED) {
+      rollouts_.record_result(now, robot_id, task, is_cloud(sync));
     }
     rollouts_.plan_model_version(now, task, plan);
     plan_pool_label(context_, plan);

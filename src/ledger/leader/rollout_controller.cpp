@@ -109,7 +109,8 @@ void RolloutController::commit_rollout(const std::string& pool, const proto::Rol
 }
 
 void RolloutController::exchange_rollout(BrainTime now, const proto::LoadReport& report,
-                                         proto::LoadReportReply& reply) {
+                                         proto::LoadReportReply& reply,
+                                         QuarantineList& quarantines) {
   const std::string& name = report.pool();
   if (report.has_model() && context_.config->has_pool(name) &&
       is_more_advanced(report.model().rollout(), get_model(name).rollout())) {
@@ -124,6 +125,9 @@ void RolloutController::exchange_rollout(BrainTime now, const proto::LoadReport&
     if (const auto next = pool->rollout.update_plan(now, get_model(name), list_brains(now, name),
                                                     context_.config->get_pool(name).control)) {
       commit_rollout(name, *next, pool->is_committing);
+    }
+    if (const std::string version = pool->rollout.get_removed_version(); !version.empty()) {
+      quarantines.end_version_quarantines(now, context_.state.get_robots(), name, version);
     }
   }
   pool->rollout.fill_directive(get_model(name).rollout(), report, *reply.mutable_model());
@@ -140,19 +144,23 @@ void RolloutController::set_version_goal(BrainTime now, RobotId robot_id, const 
   if (task != nullptr) {
     const std::string version =
         task->model_versions().empty() ? "" : *task->model_versions().rbegin();
-    if (pool == nullptr || !pool->rollout.is_aborted(version, is_refused)) {
-      goal = {version};
-    }
+    goal = pool != nullptr && pool->rollout.is_aborted(version, is_refused)
+               ? VersionGoal{pool->rollout.get_old_version(), /*allows_move=*/true}
+               : VersionGoal{version};
   }
   goal.standby_version = pool != nullptr ? pool->rollout.get_standby_version() : "";
   context_.placement.set_version_goal(robot_id, std::move(goal));
 }
 
-void RolloutController::record_service(BrainTime now, RobotId robot_id) {
+void RolloutController::record_result(BrainTime now, RobotId robot_id, const proto::Task* task,
+                                      bool is_served) {
   if (Pool* pool = find_active_pool(now, context_.state.get_robots().get_robot(robot_id).pool())) {
     if (const BrainView* owner = context_.placement.find_owner(now, robot_id);
         owner != nullptr && owner->report && owner->report->model().target_version().empty()) {
-      pool->rollout.record_service(now, robot_id, owner->report->model_version());
+      const std::string& version = owner->report->model_version();
+      const std::uint64_t attempt = task != nullptr ? task->attempt() : 0;
+      is_served ? pool->rollout.record_service(now, robot_id, version, attempt)
+                : pool->rollout.record_refusal(robot_id, version, attempt);
     }
   }
 }

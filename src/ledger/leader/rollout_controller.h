@@ -6,6 +6,7 @@
 
 #include "ledger/leader/leader_context.h"
 #include "ledger/leader/pool_rollout.h"
+#include "ledger/leader/quarantine_list.h"
 
 namespace fleetbrain {
 
@@ -14,14 +15,15 @@ class RolloutController {
  public:
   explicit RolloutController(LeaderContext& context) : context_(context) {}
 
+  // Also ends the `quarantines` that a rollback has made void.
   void exchange_rollout(BrainTime now, const proto::LoadReport& report,
-                        proto::LoadReportReply& reply);
+                        proto::LoadReportReply& reply, QuarantineList& quarantines);
   // Call it before placement decides on a boot or a sync. `task` is that of the attempt that the
   // robot still works on, or nullptr. `is_refused`: its owner replies without a usable chunk.
   void set_version_goal(BrainTime now, RobotId robot_id, const std::string& pool,
                         const proto::Task* task, bool is_refused);
-  // For each sync of a robot that runs its owner's chunks.
-  void record_service(BrainTime now, RobotId robot_id);
+  // For each sync of a robot that runs its owner's chunks, or whose input its owner refuses.
+  void record_result(BrainTime now, RobotId robot_id, const proto::Task* task, bool is_served);
   // For an idle robot: whether its next attempt should wait for its move to another version.
   bool delays_claim(BrainTime now, RobotId robot_id, bool is_moving);
   // Sets operation.model_version if the robot claims a task, or if its attempt has a new version.

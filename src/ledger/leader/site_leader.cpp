@@ -113,7 +113,7 @@ void SiteLeader::handle_load_report(BrainTime now, const proto::LoadReport& repo
     reply = context_.placement.handle_load_report(now, report);
   }
   quarantines_.exchange_quarantines(now, context_.state.get_robots(), report, reply);
-  rollouts_.exchange_rollout(now, report, reply);
+  rollouts_.exchange_rollout(now, report, reply, quarantines_);
   reply.set_revocation_version(context_.state.get_history().get_record().revocation_version());
   if (reply.revocation_version() != report.revocation_version()) {
     for (const auto& [robot_id, key_generation] : context_.state.get_robots().get_revocations()) {

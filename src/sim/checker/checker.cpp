@@ -12,6 +12,7 @@
 #include "sim/checker/report_builder.h"
 #include "sim/checker/retry_check.h"
 #include "sim/checker/robot_checks.h"
+#include "sim/checker/rollout_check.h"
 #include "sim/checker/site_check.h"
 #include "sim/checker/task_progress_check.h"
 #include "sim/checker/task_wait.h"
@@ -79,6 +80,7 @@ class ShardChecker {
     check_video_references(robot, totals);
     check_recovery(robot, availability, totals);
     check_input_isolation(robot, availability, totals);
+    check_version_quarantines(robot, totals);
     check_traces(robot, totals);
     measure_ticks(robot, totals);
     measure_failovers(robot, totals);
@@ -158,6 +160,7 @@ void check_lateness(const RunContext& context, Totals& totals) {
 
 void check_run(const RunContext& context, Totals& totals) {
   check_lateness(context, totals);
+  check_rollout_outcomes(context, totals);
   for (const auto& [time, promise, message] : context.violations) {
     totals.add_violation({.time = time, .promise = promise, .message = message});
   }

@@ -22,6 +22,15 @@ void draw_canary_input(ScenarioDraft& draft, Duration start_time) {
   }
 }
 
+// A stage that awaits no attempt judges nothing, and nothing stops a rollout that is complete.
+void draw_faulty_version(ScenarioDraft& draft, RolloutSettings& rollout) {
+  using enum InputEffect;
+  rollout.min_attempt_count = std::max(rollout.min_attempt_count, 1U);
+  rollout.effect = draft.draw_choice<std::optional<InputEffect>>(
+      {kRefuse, kNan, kRaise, kSlow, kCrash, kHang, std::nullopt});
+  rollout.batch_time_factor = rollout.effect ? 1 : 1.5;
+}
+
 }  // namespace
 
 void draw_rollouts(ScenarioDraft& draft) {
@@ -51,6 +60,9 @@ void draw_rollouts(ScenarioDraft& draft) {
     scenario.duration += 10s;
     first.stage_duration = 8s;
     draw_canary_input(draft, first.time);
+  } else if (draft.draw_bernoulli(0.3)) {
+    scenario.duration += 10s;
+    draw_faulty_version(draft, first);
   }
 }
 
