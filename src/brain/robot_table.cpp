@@ -51,6 +51,18 @@ void RobotTable::prefetch_service(RobotKey key) const {
   }
 }
 
+// Two passes, because the second reads what the first loads.
+void RobotTable::prefetch_batch(std::span<const RobotKey> keys) {
+  for (const RobotKey key : keys) {
+    prefetch_robot(key);
+  }
+  for (const RobotKey key : keys) {
+    if (const RobotEntry* robot = find_robot(key); robot != nullptr && robot->batch_count == 0) {
+      robot->plan.prefetch_links();
+    }
+  }
+}
+
 void RobotTable::prefetch_robot(RobotKey key) const {
   if (const auto entry = robots_.find(key); entry != robots_.end()) {
     prefetch_for_write(*entry->second.entry);

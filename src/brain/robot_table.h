@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
+#include <span>
 
 #include "brain/robot_entry.h"
 
@@ -21,6 +22,8 @@ class RobotTable {
   void prefetch_robot(RobotKey key) const;
   // The same without the plan, which is most of the entry, and which few messages need on arrival.
   void prefetch_service(RobotKey key) const;
+  // Loads what the start of a batch reads.
+  void prefetch_batch(std::span<const RobotKey> keys);
 
   PictureMemory& get_picture_memory() { return picture_memory_; }
   // If that memory is exhausted, releases the pictures of the robots that send no requests.

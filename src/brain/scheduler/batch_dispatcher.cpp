@@ -352,16 +352,7 @@ void BatchDispatcher::start_batch(BrainTime now, std::size_t worker_index, bool 
   std::vector<PolicyInput> inputs;
   BatchPlans& plans = batch_plans_.at(worker_index);
   plans.start_batch(state_.shared_joints);
-  for (const RobotKey key : batch_robots_) {
-    state_.robots.prefetch_robot(key);
-  }
-  // A second pass, because it reads what the first loads.
-  for (const RobotKey key : batch_robots_) {
-    if (const RobotEntry* robot = state_.robots.find_robot(key);
-        robot != nullptr && robot->batch_count == 0) {
-      robot->plan.prefetch_links();
-    }
-  }
+  state_.robots.prefetch_batch(batch_robots_);
   contexts.reserve(size);
   inputs.reserve(size);
   batch_entries_.clear();

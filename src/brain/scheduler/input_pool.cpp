@@ -55,7 +55,10 @@ void InputPool::decode_requests(Inbox& inbox) {
 }
 
 PolicyInput InputPool::take_input(std::vector<PolicyInput>& spare_inputs) {
-  if (spare_inputs.empty() && (spare_inputs = take_inputs()).empty()) {
+  if (spare_inputs.empty()) {
+    spare_inputs = take_inputs();
+  }
+  if (spare_inputs.empty()) {
     return {};
   }
   PolicyInput input = std::move(spare_inputs.back());
