@@ -14,3 +14,5 @@
 |---|---|
 | Move from the measured width to the recorded command within the joint's limits | Not built. On a drive that holds its command, as required, that is a jump of the same size, and it drops a held item |
 | End the grip when a width sensor shows the fingers at their command | Not kept. It needs five conditions, and a restart would follow a sensor's offset |
+
+Seed 10094813 passes too. Random schedules of eight restarts, clones or pauses of 100 robots gave 2 jumps in 57 runs before the fix, and none in 375 after it.

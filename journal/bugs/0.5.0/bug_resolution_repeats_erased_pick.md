@@ -11,3 +11,6 @@
 |---|---|
 | Mark every pick after a restore, so that a second physical pick is skipped too | Not built. A cursor keeps its erased positions for good, so every later pick would be marked, and the followers would search a million hashes for each |
 | No `picked_twice` alarm when the robot's late report meets the resolution | Not built. The ledger's inputs are the same if the second attempt has moved a second item |
+
+Random schedules of restores, absent robots and restarts gave 3 such violations in 99 runs before the fix, and no violation in 4,204 after it. Roughly an eighth of those schedules
+were infeasible, and ended without a verdict. The schedule of 9005916 passes on 200 values of `seed`.
