@@ -19,6 +19,16 @@ constexpr double kMaxCalibrationFraction = 0.05;
 // With more robots a plan takes milliseconds, so a change of speed waits for the periodic one.
 constexpr std::size_t kMaxReplannedRobotCount = 2000;
 
+// A calibration can copy the first input, or the first with a task.
+void fill_calibration_inputs(BatchPlans& plans, std::vector<PolicyInput>& inputs) {
+  plans.fill_input(0, inputs.front());
+  if (const auto input = std::ranges::find_if(
+          inputs, [](const PolicyInput& entry) { return entry.task.has_value(); });
+      input != inputs.end()) {
+    plans.fill_input(input - inputs.begin(), *input);
+  }
+}
+
 }  // namespace
 
 void BatchDispatcher::reply_to_batch(BrainTime now, const WorkerBatch& batch,
@@ -393,13 +403,7 @@ void BatchDispatcher::start_batch(BrainTime now, std::size_t worker_index, bool 
     plans.add_request(robot, context, context.choose_delay(likely_time, safe_time));
     state_.planner.record_dispatch(start_time, context, size, robot.service);
   }
-  // A calibration can copy the first input, or the first with a task.
-  plans.fill_input(0, inputs.front());
-  if (const auto input = std::ranges::find_if(
-          inputs, [](const PolicyInput& entry) { return entry.task.has_value(); });
-      input != inputs.end()) {
-    plans.fill_input(input - inputs.begin(), *input);
-  }
+  fill_calibration_inputs(plans, inputs);
   if (!environment_.take_plans(worker_index, plans)) {
     plans.fill_inputs(inputs);
   }

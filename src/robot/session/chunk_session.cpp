@@ -155,7 +155,6 @@ Result<> ChunkSession::send_request(RobotTime now) {
   // Shared by all cores of a thread, so that a request allocates nothing and a core stays small.
   thread_local proto::UplinkMessage message;
   proto::ChunkRequest& request = *message.mutable_chunk_request();
-  results_.encode_request(now, request);
   encode_scheduling_fields(now, header.sequence, request);
   RETURN_IF_ERROR(encoder_.encode_request(
       header, snapshot, get_link().get_observation_budget(activity_), get_turnaround(), request));
@@ -204,7 +203,8 @@ PlanSequence ChunkSession::get_awaited_sequence(RobotTime now) const {
 }
 
 void ChunkSession::encode_scheduling_fields(RobotTime now, PlanSequence sequence,
-                                            proto::ChunkRequest& request) const {
+                                            proto::ChunkRequest& request) {
+  results_.encode_request(now, request);
   request.set_activity(demand_.encode_activity());
   request.set_omits_observation(omits_observation());
   request.set_min_period_ns(get_link().get_min_period(activity_).count());

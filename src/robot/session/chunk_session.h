@@ -67,8 +67,7 @@ class ChunkSession {
   bool prepare_observation(RobotTime now);
   Result<> send_request(RobotTime now);
   [[nodiscard]] RobotTime choose_earliest_start_time(RobotTime now) const;
-  void encode_scheduling_fields(RobotTime now, PlanSequence sequence,
-                                proto::ChunkRequest& request) const;
+  void encode_scheduling_fields(RobotTime now, PlanSequence sequence, proto::ChunkRequest& request);
   void clear_refusal();
   // `reply` is a Chunk or a GoLocal.
   std::optional<PendingRequest> claim_request(const auto& reply);
