@@ -92,7 +92,6 @@ def split_boots(events: list[Event], environment: Environment) -> list[Boot]:
 
 def find_outages(events: list[Event], boot: Boot) -> list[Interval]:
     """Returns the robot's outages and roaming gaps; a gap can span boots."""
-    return boot.environment.get_outages(boot.power_on) + [
+    return boot.environment.get_outages(boot.power_on, [
         (event["time_ns"], event["time_ns"] + event["duration_ns"])
-        for event in events
-        if event["type"] == "roaming_gap" and "cellular" not in boot.environment.scenario]
+        for event in events if event["type"] == "roaming_gap"])

@@ -3,6 +3,7 @@
 import itertools
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from operator import itemgetter
 
 from boot import Boot
 from history import (SECOND_NS, Event, Finding, contains_time, get_first_tick_time,
@@ -62,6 +63,26 @@ def check_ownership(events: list[Event]) -> Iterator[Finding]:
         if event["type"] in ("grant", "request") or event.get("is_chunk"):
             if owners.setdefault(event["epoch"], event["brain"]) != event["brain"]:
                 yield Finding("P6.two_brains", f"{event} brain={owners[event['epoch']]}")
+
+
+def check_pictures(events: list[Event]) -> Iterator[Finding]:
+    """A chunk for a video frame needs a picture whose chain of references ends at a key frame."""
+    references = {event["sequence"]: event["reference_sequence"]
+                  for event in events if event["type"] == "frame"}
+    # The (process, sequence) and the (brain, sequence) of each correct picture.
+    process_pictures, brain_pictures = set(), set()
+    # A reference precedes its frame. The clocks of a brain and a robot need not agree.
+    for picture in sorted((event for event in events if event["type"] == "picture"),
+                          key=itemgetter("sequence")):
+        reference = picture["reference_sequence"]
+        if reference == references.get(picture["sequence"]) and (
+                not reference or (picture["process"], reference) in process_pictures):
+            process_pictures.add((picture["process"], picture["sequence"]))
+            brain_pictures.add((picture["brain"], picture["sequence"]))
+    for event in events:
+        if event.get("is_chunk") and not event["is_hold"] and event["sequence"] in references and (
+                (event["brain"], event["sequence"]) not in brain_pictures):
+            yield Finding("P7.undecoded_reference", str(event))
 
 
 class LateChunkCounter:

@@ -11,8 +11,8 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 
+from api_client import Call
 from history import Event, Finding
-from recording_client import Call
 
 EXPECTED_STATUSES = {"submit": (200, 201, 409, 429), "cancel": (200, 404, 409),
                      "read": (200, 404), "feed": (200,), "counts": (200,)}

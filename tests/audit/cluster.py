@@ -16,14 +16,18 @@ from api_client import load_api, wait_until
 
 BINARY_DIRECTORY = Path(os.environ.get("FLEETBRAIN_BINARY_DIRECTORY",
                                        Path(__file__).resolve().parents[2] / "build/release/bin"))
-FLEETBRAIN = BINARY_DIRECTORY / "fleetbrain"
 FLEETSIM = BINARY_DIRECTORY / "fleetsim"
 
 
 class Cluster:
     """`sites` maps names to expected robots. The caller must call kill_brains at the end."""
 
-    def __init__(self, directory: Path, brain_count: int, sites: dict[str, int]) -> None:
+    def __init__(self, directory: Path, brain_count: int, sites: dict[str, int],
+                 binary_directory: Path = BINARY_DIRECTORY, brain_network: str = "") -> None:
+        """A brain_network, such as "192.0.2", replaces the loopback network except in the API."""
+        # These two apply to the processes that start from now on.
+        self.binary_directory = binary_directory
+        self.environment = dict(os.environ)
         self.directory = directory
         self.config_path = directory / "fleetbrain.toml"
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
@@ -31,16 +35,27 @@ class Cluster:
         self.run_command("init", directory, "--replicas", 3, "--hosts",
                          ",".join(f"{network}.{brain + 1}" for brain in range(brain_count)),
                          *(f"--site={name}:{count}" for name, count in sites.items()))
+        self.config_path.write_text(re.sub(rf'((robot|peer)_address = "){network}',
+                                           rf"\g<1>{brain_network or network}",
+                                           self.config_path.read_text()))
         self.api = load_api(directory)
         for brain in {brain for name in sites for brain in self.get_site(name)["replicas"]}:
             self.run_command("bootstrap", *self.get_brain_options(brain))
 
     def run_command(self, *arguments: object) -> str:
-        result = subprocess.run([FLEETBRAIN, "--config", self.config_path, *map(str, arguments)],
-                                check=False, capture_output=True, text=True)
+        result = subprocess.run(
+            [self.binary_directory / "fleetbrain", "--config", self.config_path,
+             *map(str, arguments)], check=False, capture_output=True, text=True)
         if result.returncode:
             raise RuntimeError(f"arguments={arguments} failed: {result.stderr}")
         return result.stdout.strip()
+
+    def can_restart(self, brain: int) -> bool:
+        try:
+            self.run_command("brain", "check-restart", brain)
+        except RuntimeError:
+            return False
+        return True
 
     def get_site(self, name: str) -> dict[str, Any]:
         sites: list[dict[str, Any]] = tomllib.loads(self.config_path.read_text())["sites"]
@@ -71,8 +86,8 @@ class Cluster:
     def spawn_brain(self, brain: int) -> None:
         with (self.directory / f"brain-{brain}.log").open("ab") as log:
             self.processes[brain] = subprocess.Popen(
-                [FLEETBRAIN, "brain", "--config", self.config_path,
-                 *self.get_brain_options(brain)], stderr=log)
+                [self.binary_directory / "fleetbrain", "brain", "--config", self.config_path,
+                 *self.get_brain_options(brain)], stderr=log, env=self.environment)
 
     def start_brains(self, *brains: int) -> None:
         """Spawns those that do not run, and returns once each of them is ready."""

@@ -3,16 +3,19 @@
 import itertools
 import math
 from collections import defaultdict
-from dataclasses import dataclass
+from collections.abc import Iterable
+from dataclasses import dataclass, replace
 from operator import itemgetter
 from typing import Any
 
-from history import MILLISECOND_NS, SECOND_NS, Event, Interval
+from history import MILLISECOND_NS, SECOND_NS, Event, Interval, intersect_intervals
 
-STOP_KINDS = ("brain_kill", "brain_drain")
-BRAIN_KINDS = (*STOP_KINDS, "brain_pause", "brain_zombie", "brain_slow", "partition")
-LINK_KINDS = ("ap_outage", "wifi_degrade")
-OTHER_KINDS = ("clock_jump", "robot_restart", "robot_join", "task_burst")
+STOP_KINDS = ("brain_kill", "brain_drain", "brain_preempt")
+BRAIN_KINDS = (*STOP_KINDS, "brain_pause", "brain_zombie", "brain_slow", "partition",
+               "wan_outage", "wan_degrade")
+LINK_KINDS = ("ap_outage", "wifi_degrade", "cellular_outage")
+OTHER_KINDS = ("clock_jump", "robot_restart", "robot_join", "task_burst", "brain_join",
+               "zone_stockout", "load_change")
 # The precision of a fault's recorded times: heartbeats date an external fault.
 FAULT_TIME_TOLERANCE_NS = 200 * MILLISECOND_NS
 
@@ -42,7 +45,7 @@ class Segment:
 
 
 class Environment:
-    """Raises ValueError for the faults of virtual time only, which the audit does not model."""
+    """Raises ValueError for what it does not model: several home zones, and virtual-only faults."""
 
     def __init__(self, scenario: dict[str, Any], run_events: list[Event]) -> None:
         self.scenario = scenario
@@ -57,7 +60,10 @@ class Environment:
             events[event["type"]].append(event)
         self.phases = {event["phase"]: event["time_ns"] for event in reversed(events["phase"])}
         self.replicas = {event["site"]: set(event["brains"]) for event in events["replicas"]}
-        self.faults = self._merge_faults(events["fault_start"], events["fault_end"])
+        self._read_brains(events["brain_start"])
+        self.faults = self._merge_faults(events["fault_start"], events["fault_end"]) + [
+            Fault({"kind": "brain_drain"}, {event["brain"]}, event["time_ns"], math.inf)
+            for event in events["brain_termination"]]
         self.robots_with_disk_loss = {
             robot for event in events["fault_start"] for robot in event["robots"]
             if scenario["faults"][event["fault"]].get("disk", "keep") != "keep"}
@@ -72,9 +78,13 @@ class Environment:
         return [(fault.start, fault.end) for fault in self.faults if key == (
             fault.kind, fault.settings.get("site"), fault.settings.get("access_point"))]
 
-    def get_outages(self, power_on: Event) -> list[Interval]:
-        """Returns the outages of the robot's access point that leave it without a path."""
-        return [] if "cellular" in self.scenario else self.get_link_faults(power_on, "ap_outage")
+    def get_outages(self, power_on: Event, gaps: Iterable[Interval] = ()) -> list[Interval]:
+        """Returns the parts of its access point's outages and of `gaps` without a second path."""
+        outages = [*self.get_link_faults(power_on, "ap_outage"), *gaps]
+        if "cellular" not in self.scenario:
+            return outages
+        return intersect_intervals(outages, self.get_link_faults(
+            power_on | {"access_point": None}, "cellular_outage"))
 
     def get_brain_recovery_times(self) -> list[float]:
         return [fault.end for fault in self.brain_faults] + [
@@ -93,6 +103,31 @@ class Environment:
                                   segments[-1].end - FAULT_TIME_TOLERANCE_NS))
         return intervals
 
+    def _read_brains(self, starts: list[Event]) -> None:
+        zones = self.scenario.get("zones") or [{"name": "", "brains": self.scenario["brains"]["count"]}]
+        home_zones = {site.get("home_zone", "") for site in self.scenario["sites"]}
+        if len(home_zones) > 1:
+            raise ValueError(f"the audit supports one home zone, not home_zones={home_zones}")
+        self._home_zone = home_zones.pop()
+        self._brain_zones = dict(enumerate(zone["name"] for zone in zones
+                                           for _ in range(zone["brains"])))
+        self._start_times = dict.fromkeys(self._brain_zones, -math.inf)
+        for event in starts:
+            zone = zones[event["zone"]]
+            self._brain_zones[event["brain"]] = zone["name"]
+            self._start_times.setdefault(event["brain"],
+                                         event["time_ns"] + zone["start_delay_s"] * SECOND_NS)
+
+    def _convert_fault(self, fault: Fault) -> Fault:
+        """A preempted brain never returns, and a WAN outage is a partition from the home zone."""
+        if fault.kind == "brain_preempt":
+            return replace(fault, end=math.inf)
+        if fault.kind != "wan_outage":
+            return fault
+        return replace(fault, settings={"kind": "partition", "peers": "all"}, brains={
+            brain for brain, zone in self._brain_zones.items()
+            if zone != self._home_zone and fault.settings["zone"] in (zone, self._home_zone)})
+
     def _merge_faults(self, starts: list[Event], ends: list[Event]) -> list[Fault]:
         end_times = {event["fault"]: event["time_ns"] for event in ends}
         faults: dict[int, Fault] = {}
@@ -107,11 +142,11 @@ class Environment:
         pauses = [Fault({"kind": "brain_pause"}, fault.brains, fault.start,
                         fault.start + 2 * SECOND_NS)
                   for fault in faults.values() if fault.kind == "brain_zombie"]
-        return [*faults.values(), *pauses]
+        return [*map(self._convert_fault, faults.values()), *pauses]
 
     def _compute_segments(self) -> list[Segment]:
         edges = {time + delay for fault in self.brain_faults for time in (fault.start, fault.end)
-                 for delay in (0, 2 * SECOND_NS)}
+                 for delay in (0, 2 * SECOND_NS)}.union(self._start_times.values())
         segments = []
         for start, end in itertools.pairwise(sorted({-math.inf, math.inf, *edges})):
             speeds = dict.fromkeys(self._find_running_brains(start), 1.0)
@@ -130,7 +165,7 @@ class Environment:
         return [fault for fault in self.brain_faults if fault.start <= time_ns < fault.end]
 
     def _find_running_brains(self, time_ns: float) -> set[int]:
-        running = set(range(self.scenario["brains"]["count"]))
+        running = {brain for brain, start in self._start_times.items() if start <= time_ns}
         for fault in self._find_active_faults(time_ns):
             if fault.kind in STOP_KINDS:
                 running -= fault.brains
@@ -151,7 +186,7 @@ class Environment:
 
     def _mark_quorum(self, site: int, segments: list[Segment]) -> None:
         members = self.replicas[site]
-        all_brains = set(range(self.scenario["brains"]["count"]))
+        all_brains = set(self._start_times)
         restart_times: dict[int, float] = {}
         disk_losses: set[int] = set()
         quorum_start = -math.inf

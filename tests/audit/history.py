@@ -1,6 +1,7 @@
 """Types and interval arithmetic for the JSON Lines of docs/reference/history_format.md."""
 
 import math
+import time
 from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Any
@@ -11,6 +12,7 @@ Interval = tuple[float, float]
 MILLISECOND_NS = 1_000_000
 SECOND_NS = 1_000_000_000
 TICK_NS = 5 * MILLISECOND_NS
+CLOCK_OFFSET_NS = time.time_ns() - time.monotonic_ns()
 
 
 @dataclass(frozen=True)
@@ -19,6 +21,11 @@ class Finding:
 
     check: str
     detail: str
+
+
+def read_time_ns() -> int:
+    """Returns a monotonic time that is close to the wall clock's, and so to other machines'."""
+    return time.monotonic_ns() + CLOCK_OFFSET_NS
 
 
 def get_first_tick_time(run: Event) -> int:
@@ -44,6 +51,11 @@ def get_start_time(request: Event, chunk: Event) -> int:
 def contains_time(intervals: Iterable[Interval], time_ns: float) -> bool:
     """Both ends of each interval are included."""
     return any(start <= time_ns <= end for start, end in intervals)
+
+
+def intersect_intervals(first: list[Interval], second: list[Interval]) -> list[Interval]:
+    return [(max(start, other_start), min(end, other_end)) for start, end in first
+            for other_start, other_end in second if start < other_end and other_start < end]
 
 
 def find_longest_gap(intervals: Iterable[Interval], start: float, end: float) -> float:

@@ -14,7 +14,7 @@ from pathlib import Path
 
 from boot import find_outages, split_boots
 from chunk_checks import (LateChunkCounter, check_chunk_runs, check_motion, check_order,
-                          check_ownership)
+                          check_ownership, check_pictures)
 from environment import Environment
 from fallback_checks import (FallbackPeriod, check_recovery, count_ticks, find_long_fallbacks,
                              find_overloads)
@@ -37,7 +37,7 @@ def export_history(fleetsim: Path, directories: Sequence[Path]) -> Iterator[Even
 def get_group_key(event: Event) -> tuple[str, int]:
     if "robot" in event:
         return "robot", event["robot"]
-    is_site_event = "site" in event and not event["type"].startswith("replica")
+    is_site_event = "site" in event and not event["type"].startswith(("replica", "rollout"))
     return ("site", event["site"]) if is_site_event else ("run", 0)
 
 
@@ -99,7 +99,7 @@ class HistoryAudit:
     def _check_robot(self, events: list[Event]) -> None:
         boots = split_boots(events, self._environment)
         robot_key = boots[0].power_on["site"], boots[0].power_on["robot_id"]
-        self.findings += [*check_order(boots), *check_ownership(events),
+        self.findings += [*check_order(boots), *check_ownership(events), *check_pictures(events),
                           *check_doubtful_places(boots, self._doubtful_places[robot_key])]
         self.figures.add_requests(boots)
         for boot in boots:

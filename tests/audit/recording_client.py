@@ -12,14 +12,14 @@ import ssl
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
-from dataclasses import asdict, dataclass
+from contextlib import contextmanager, nullcontext
 from pathlib import Path
 from threading import Event
 from typing import Any
 from urllib.parse import quote
 
-from api_client import Api, wait_until
+from api_client import RETRY_STATUSES, Api, Call, CallRecorder, wait_until
+from recording_operator import PURGED_SITE, record_operations
 
 # fleetsim's final read lists the ids that start with "fleetsim-1-" if run_id = 1.
 # Without a run_id it lists those that start with "task-".
@@ -28,33 +28,12 @@ CLUSTER_TASK_ID_PREFIX = "fleetsim-1-"
 THREADS_PER_SITE = 6
 
 
-@dataclass
-class Call:
-    """One HTTP request. `status` is 0 after a timeout or a broken connection."""
-
-    kind: str
-    # The task id, or for `feed` the sequence number of the cursor.
-    subject: Any
-    request: Any
-    start_ns: int
-    end_ns: int
-    status: int
-    response: Any
-    brain: int = 0
-
-
-class RecordingClient:
+class RecordingClient(CallRecorder):
     """Serves one site. Any number of threads may call run_workload concurrently."""
 
     def __init__(self, api: Api, site: str, task_id_prefix: str) -> None:
-        self.site = site
+        super().__init__(api, site)
         self._task_id_prefix = task_id_prefix
-        self.calls: list[Call] = []
-        self._api = api
-        # Half of the requests go to replicas, which the faults target and which can be stale.
-        members = api.read_members(site)
-        self._brains = [*range(len(api.addresses)),
-                        *members * (len(api.addresses) // len(members))]
         self._task_ids: list[str] = []
         self._cursors = {0: "0"}
 
@@ -81,7 +60,7 @@ class RecordingClient:
             elif draw < 0.7:
                 self._read_task(task_id)
             elif draw < 0.8:
-                self._send_request("counts", None, "GET", "counts")
+                self.send_request("counts", None, "GET", "counts")
             else:
                 sequence = max(self._cursors.copy()) - generator.choice((0, 0, 5, 500))
                 self._read_feed(sequence if sequence in self._cursors else 0, 200)
@@ -101,31 +80,21 @@ class RecordingClient:
     def _submit_task(self, task_id: str, generator: random.Random, stop: Event) -> None:
         # Two contents compete for each id.
         body = {"id": task_id, "payload": {"variant": generator.randrange(2)}}
-        while self._send_request("submit", task_id, "POST", "tasks", body).status in (0, 429, 503):
+        while self.send_request("submit", task_id, "POST", "tasks", body).status in RETRY_STATUSES:
             if generator.random() < 0.2 or stop.wait(0.05):
                 return
 
     def _cancel_task(self, task_id: str) -> None:
-        self._send_request("cancel", task_id, "POST", f"tasks/{quote(task_id, safe='')}/cancel")
+        self.send_request("cancel", task_id, "POST", f"tasks/{quote(task_id, safe='')}/cancel")
 
     def _read_task(self, task_id: str) -> Call:
-        return self._send_request("read", task_id, "GET", f"tasks/{quote(task_id, safe='')}")
+        return self.send_request("read", task_id, "GET", f"tasks/{quote(task_id, safe='')}")
 
     def _read_feed(self, sequence: int, limit: int) -> Call:
-        call = self._send_request("feed", sequence, "GET",
-                                  f"picks?after={self._cursors[sequence]}&limit={limit}")
+        call = self.send_request("feed", sequence, "GET",
+                                 f"picks?after={self._cursors[sequence]}&limit={limit}")
         for pick in call.response["picks"] if call.status == 200 else ():
             self._cursors[pick["sequence"]] = pick["cursor"]
-        return call
-
-    def _send_request(self, kind: str, subject: Any, method: str, path: str,
-                      body: Any = None) -> Call:
-        brain = random.choice(self._brains)
-        start_ns = time.monotonic_ns()
-        status, content = self._api.send_request(brain, method, f"/v1/sites/{self.site}/{path}",
-                                                 body)
-        call = Call(kind, subject, body, start_ns, time.monotonic_ns(), status, content, brain)
-        self.calls.append(call)
         return call
 
 
@@ -148,15 +117,14 @@ def record_calls(api: Api, sites: list[str], output_directory: Path, seed: int,
             list(pool.map(RecordingClient.read_final_state, clients))
     finally:
         for client in clients:
-            (output_directory / f"calls-{client.site}.jsonl").write_text(
-                "".join(json.dumps(asdict(call)) + "\n" for call in client.calls))
+            client.write_calls(output_directory / f"calls-{client.site}.jsonl")
 
 
-def load_calls(directories: list[Path]) -> dict[str, list[Call]]:
+def load_calls(directories: list[Path], prefix: str = "calls-") -> dict[str, list[Call]]:
     """Returns the records in `directories`, by site name."""
-    return {path.stem.removeprefix("calls-"):
+    return {path.stem.removeprefix(prefix):
             [Call(**json.loads(line)) for line in path.read_text().splitlines()]
-            for directory in directories for path in sorted(directory.glob("calls-*.jsonl"))}
+            for directory in directories for path in sorted(directory.glob(f"{prefix}*.jsonl"))}
 
 
 def main() -> None:
@@ -168,6 +136,8 @@ def main() -> None:
     parser.add_argument("--output", type=Path, required=True)
     parser.add_argument("--write-duration-s", type=float, required=True)
     parser.add_argument("--seed", type=int, default=random.randrange(10**9))
+    parser.add_argument("--operate", action="store_true",
+                        help="also take arms over, roll versions out and purge tasks")
     arguments = parser.parse_args()
     arguments.output.mkdir(parents=True, exist_ok=True)
     tls_context = None
@@ -179,7 +149,10 @@ def main() -> None:
     sites = [site["name"] for site in api.read_resource("/v1/sites")["sites"]]
     stop_signals = {signal.SIGINT, signal.SIGTERM}
     signal.pthread_sigmask(signal.SIG_BLOCK, stop_signals)
-    with record_calls(api, sites, arguments.output, arguments.seed, arguments.write_duration_s):
+    client_sites = [site for site in sites if not (arguments.operate and site == PURGED_SITE)]
+    with (record_operations(api, sites, arguments.output, arguments.seed) if arguments.operate
+          else nullcontext()), record_calls(api, client_sites, arguments.output, arguments.seed,
+                                            arguments.write_duration_s):
         print(f"recording sites={sites} with seed={arguments.seed}", flush=True)
         signal.sigwait(stop_signals)
 

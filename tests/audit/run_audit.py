@@ -20,11 +20,16 @@ from client_checks import check_calls, check_final_read
 from cluster import FLEETSIM
 from contract_checks import check_contract
 from figures import compare_report
+from fleet_audit import check_fleet_record, count_coverage, load_fleet_record
 from history import SECOND_NS, Finding
 from history_audit import HistoryAudit, export_history
 from recording_client import load_calls, record_calls
 
 AUDIT_DIRECTORY = Path(__file__).resolve().parent
+# scripts/build_release.sh 0.4.0 builds it.
+PREVIOUS_RELEASE_DIRECTORY = AUDIT_DIRECTORY.parents[1] / "build/released/0.4.0/build/release/bin"
+FIXED_SCENARIOS = {"operations": [AUDIT_DIRECTORY / "scenarios/operations.toml"],
+                   "fleet": [AUDIT_DIRECTORY / "fleet_run.py"]}
 
 
 def run_virtual(scenario: Path, output: Path, seed: int) -> None:
@@ -84,8 +89,19 @@ def run_real(scenario: Path, output: Path, seed: int, has_stalls: bool) -> None:
             process.send_signal(signal.SIGINT)
 
 
+def run_fleet(output: Path, seed: int, *options: object) -> None:
+    """`options` are those of fleet_run.py. No process outlives its PID namespace."""
+    subprocess.run(["unshare", "--user", "--map-root-user", "--net", "--pid", "--kill-child",
+                    "--mount-proc", sys.executable, "-B", AUDIT_DIRECTORY / "fleet_run.py",
+                    "--output", output.resolve(), "--seed", str(seed), *map(str, options)],
+                   check=True)
+
+
 def audit_run(directories: list[Path]) -> list[Finding]:
     """Checks one run's histories and HTTP records. report.json is in the first directory."""
+    if (record := load_fleet_record(directories)).operator_calls:
+        print("  " + ", ".join(f"{key}={value}" for key, value in count_coverage(record).items()))
+        return list(check_fleet_record(record))
     audit = HistoryAudit(export_history(
         FLEETSIM, [directory for directory in directories if (directory / "history").exists()]))
     report = json.loads((directories[0] / "report.json").read_text())
@@ -130,6 +146,8 @@ def audit_scenario(scenario: Path, mode: str, output: Path, seed: int) -> list[F
         # Only this mode needs the Python SDK.
         from operations import run_operations
         run_operations(scenario, output, seed)
+    elif mode == "fleet":
+        run_fleet(output, seed, "--first-release", PREVIOUS_RELEASE_DIRECTORY)
     else:
         run_real(scenario, output, seed, mode == "stalled")
     findings = audit_run([output])
@@ -150,7 +168,7 @@ def main() -> int:
     source.add_argument("--recorded", type=Path, nargs="+", help="one run, a directory per machine")
     parser.add_argument("--scenarios", type=Path, nargs="+",
                         default=sorted(AUDIT_DIRECTORY.glob("scenarios/*_faults.toml")))
-    modes = ["virtual", "real", "stalled", "operations"]
+    modes = ["virtual", "real", "stalled", "operations", "fleet"]
     parser.add_argument("--modes", nargs="+", choices=modes, default=modes)
     parser.add_argument("--seed", type=int, default=random.randrange(10**9))
     arguments = parser.parse_args()
@@ -161,8 +179,7 @@ def main() -> int:
         parser.error(f"--output {arguments.output} already exists")
     finding_count = 0
     for mode in arguments.modes:
-        for scenario in ([AUDIT_DIRECTORY / "scenarios/operations.toml"] if mode == "operations"
-                         else arguments.scenarios):
+        for scenario in FIXED_SCENARIOS.get(mode, arguments.scenarios):
             print(f"{scenario.stem}, {mode}, seed {arguments.seed}", flush=True)
             findings = audit_scenario(scenario, mode, arguments.output / f"{scenario.stem}-{mode}",
                                       arguments.seed)

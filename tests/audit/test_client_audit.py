@@ -5,8 +5,9 @@ from typing import Any
 
 import pytest
 
+from api_client import Call
 from client_checks import check_calls, check_final_read
-from recording_client import Call, load_calls
+from recording_client import load_calls
 from run_audit import AUDIT_DIRECTORY, audit_test_run, run_real
 
 # kind, subject, request, status, response

@@ -31,6 +31,13 @@ def history_json(output_directory: Path) -> str:
     return json.dumps(list(export_history(FLEETSIM, [output_directory])))
 
 
+@pytest.fixture(scope="module")
+def zone_directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    directory = tmp_path_factory.mktemp("zones")
+    run_virtual(AUDIT_DIRECTORY / "scenarios/short_zones.toml", directory, seed=31337)
+    return directory
+
+
 def find_events(events: Events, **fields: Any) -> Events:
     return [event for event in events if fields.items() <= event.items()]
 
@@ -193,6 +200,41 @@ MUTATIONS: dict[str, Callable[[Events], object]] = {
 
 def test_virtual_run_has_no_finding(output_directory: Path) -> None:
     assert audit_run([output_directory]) == []
+
+
+def test_zone_run_has_no_finding(zone_directory: Path) -> None:
+    assert audit_run([zone_directory]) == []
+
+
+@pytest.mark.parametrize("changes", [{"brain": 99}, {"process": 0}, {"reference_sequence": 0}])
+def test_chunk_needs_its_reference(zone_directory: Path, changes: Event) -> None:
+    events = list(export_history(FLEETSIM, [zone_directory]))
+    for picture in find_events(events, type="picture", robot=0)[10:20]:
+        picture.update(changes)
+    assert {finding.check for finding in HistoryAudit(events).findings} == {
+        "P7.undecoded_reference"}
+
+
+def test_second_radio_excuses_no_outage(zone_directory: Path) -> None:
+    """Robot 0 stays in fallback until the end of its access point's outage, fault 1."""
+    events = list(export_history(FLEETSIM, [zone_directory]))
+    end_time = find_events(events, type="fault_end", fault=1)[0]["time_ns"]
+    for run in find_events(events, type="tick_run", robot=0):
+        if run["time_ns"] < end_time:
+            run.update(sequence=0, epoch=0)
+    assert "P4.slow_recovery" in {finding.check for finding in HistoryAudit(events).findings}
+
+
+@pytest.mark.parametrize("time_s, expected_brains", [
+    (0.25, {0, 1, 2, 3, 4}), (1.25, {0, 1, 2, 3}), (2.25, {0, 1, 2, 3, 5}), (6, {0, 1, 2}),
+    (8, {0, 1, 2, 3, 5})])
+def test_reachable_brains_follow_zone_faults(zone_directory: Path, time_s: float,
+                                             expected_brains: set[int]) -> None:
+    header, *events = export_history(FLEETSIM, [zone_directory])
+    environment = Environment(tomllib.loads(header["scenario"]), events)
+    time_ns = environment.phases["measurement"] + time_s * SECOND_NS
+    assert [set(segment.speeds) for segment in environment.segments
+            if segment.start <= time_ns < segment.end] == [expected_brains]
 
 
 @pytest.mark.parametrize("check", MUTATIONS)
