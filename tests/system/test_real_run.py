@@ -166,10 +166,12 @@ def test_further_brains_serve_arms_across_machines_and_zone_faults(runs: Runs) -
     assert "| End of a further brain's warm-up" in (directories[0] / "time_budget.md").read_text()
 
 
-def test_several_machines_record_an_external_kill_and_merge(runs: Runs) -> None:
+@pytest.mark.parametrize("control", ["", '[control]\ncodec = "video"\n'], ids=["jpeg", "video"])
+def test_several_machines_record_an_external_kill_and_merge(runs: Runs, control: str) -> None:
     hosts = prepare_machines(runs, 4)
     scenario_path = runs.write_scenario(
-        6, '[[faults]]\nat_s = 0\nkind = "brain_kill"\ntarget = "rack:1"\nexternal = true')
+        6, control +
+        '[[faults]]\nat_s = 0\nkind = "brain_kill"\ntarget = "rack:1"\nexternal = true')
 
     def start_machine(index: int, *options: str) -> None:
         runs.start_run(f"machine{index}", scenario_path, "--host", hosts[index], "--brain-hosts",

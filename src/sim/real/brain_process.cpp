@@ -58,9 +58,6 @@ BrainProcess::BrainProcess(const Scenario& scenario, const Deployment& deploymen
       picture_log_path_(deployment.log_directory / fmt::format("brain-{}.pictures", brain)) {}
 
 Result<> BrainProcess::create_files() const {
-  RETURN_IF_ERROR(replace_file(failure_log_path_, ""));
-  std::error_code error;
-  fs::remove(picture_log_path_, error);
   // brain_slow replaces the link with a file of the brain's own.
   if (symlink(deployment_.config.path.filename().c_str(), config_path_.c_str()) != 0) {
     return make_system_error("cannot create " + config_path_.string());
