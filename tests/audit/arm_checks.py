@@ -1,7 +1,6 @@
 """Checks what one camera_arm.py has recorded, with the operator's calls about that arm."""
 
 import itertools
-import math
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -97,12 +96,13 @@ def split_takeovers(calls: list[Call]) -> list[list[Call]]:
 
 
 def check_takeovers(arm: Arm, calls: list[Call]) -> Iterator[Finding]:
-    """Sequences order the arm's ticks and the operator's observations, so no clocks are compared."""
+    """Sequences order the arm's ticks and the operator's observations, without any clock."""
     commanded = {(int(call.request["sequence"]), int(call.request["session"]))
                  for call in calls if call.kind == "step" and "sequence" in call.request}
     runs = arm.get_chunk_runs()
     for run in runs:
-        if "operator" in run["tags"] and (run["sequence"], run["tags"]["operator"]) not in commanded:
+        if (session := run["tags"].get("operator")) is not None and (
+                (run["sequence"], session) not in commanded):
             yield Finding("P6.takeover_foreign_command", str(run))
     for group in split_takeovers(calls):
         sequences = [int(call.response["observation"]["sequence"]) for call in group

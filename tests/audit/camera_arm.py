@@ -96,7 +96,8 @@ class CameraArm:
             # `time_ns` follows the first tick, and `last_time_ns` precedes the last.
             run.update(content=content, time_ns=read_time_ns(), tick_count=0,
                        **self._read_link_status())
-            if (frame := content["tags"].get("frame", NO_TAG)) in range(len(self._capture_times_ns)):
+            frame = content["tags"].get("frame", NO_TAG)
+            if 0 <= frame < len(self._capture_times_ns):
                 run["capture_time_ns"] = self._capture_times_ns[frame]
         run.update(last_time_ns=time_ns, tick_count=run["tick_count"] + 1)
 

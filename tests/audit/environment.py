@@ -104,7 +104,8 @@ class Environment:
         return intervals
 
     def _read_brains(self, starts: list[Event]) -> None:
-        zones = self.scenario.get("zones") or [{"name": "", "brains": self.scenario["brains"]["count"]}]
+        zones = self.scenario.get("zones") or [
+            {"name": "", "brains": self.scenario["brains"]["count"]}]
         home_zones = {site.get("home_zone", "") for site in self.scenario["sites"]}
         if len(home_zones) > 1:
             raise ValueError(f"the audit supports one home zone, not home_zones={home_zones}")

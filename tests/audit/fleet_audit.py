@@ -54,6 +54,7 @@ def check_fleet_record(record: FleetRecord) -> Iterator[Finding]:
         yield from operator_checks.check_feed(calls)
         yield from operator_checks.check_picks(calls, arms)
         yield from operator_checks.check_reported_versions(calls, arms)
+        yield from operator_checks.check_stops(calls)
         for arm in arms:
             takeover_calls = [call for call in calls if call.subject == arm.robot_id]
             yield from arm_checks.check_chunks(arm)
@@ -94,9 +95,8 @@ def count_coverage(record: FleetRecord) -> Counter[str]:
                                    for call in calls)
         for task_calls in operator_checks.group_task_calls(calls).values():
             counts["purged_ids_submitted"] += any(call.status == 404 for call in task_calls)
-        rollout_states |= {(call.response["rollout"]["id"], call.response["rollout"]["state"])
-                           for call in calls if (call.kind, call.status) == ("model", 200)
-                           and call.response["rollout"]}
+        rollout_states |= {(rollout["id"], rollout["state"])
+                           for rollout in operator_checks.get_rollouts(calls)}
     counts.update(f"{state}_rollouts" for _, state in rollout_states
                   if state in ("complete", "rolled_back"))
     counts["http_calls"] += sum(map(len, record.client_calls.values()))

@@ -8,6 +8,7 @@ import argparse
 import json
 import os
 import random
+import shutil
 import signal
 import subprocess
 import sys
@@ -20,6 +21,7 @@ from api_client import wait_until
 from cluster import BINARY_DIRECTORY, Cluster
 from history import read_time_ns
 from network import NETWORK, Namespace, start_router
+from operator_checks import get_rollouts
 from recording_client import record_calls
 from recording_operator import PURGED_SITE, VERSION_COUNT, SiteOperator, record_operations
 
@@ -151,6 +153,14 @@ class Fleet:
         self.wait_random_time(3)
         self.start_brains(leader)
 
+    def erase_leader_disk(self) -> None:
+        """The replica must get the tombstones, takeovers and rollouts from the other members."""
+        leader = self.cluster.find_leader(self.generator.choice(SITES))
+        wait_until(lambda: self.cluster.can_restart(leader), f"check-restart {leader}")
+        self.cluster.stop_brain(leader)
+        shutil.rmtree(self.cluster.get_data_directory(leader))
+        self.start_brains(leader)
+
     def pause_leader(self) -> None:
         with self.cluster.pause_brains({self.cluster.find_leader(self.generator.choice(SITES))}):
             self.wait_random_time(4)
@@ -192,9 +202,9 @@ class Fleet:
 
     def cause_faults(self, max_gap_s: float) -> None:
         """Causes each fault once. The last three suspend P4."""
-        faults = [self.kill_leader, self.pause_leader, self.preempt_brain, self.cut_wan,
-                  self.cut_first_radio, self.restart_arms, self.kill_listed_brains,
-                  self.cut_both_radios, self.congest_radios]
+        faults = [self.kill_leader, self.erase_leader_disk, self.pause_leader, self.preempt_brain,
+                  self.cut_wan, self.cut_first_radio, self.restart_arms,
+                  self.kill_listed_brains, self.cut_both_radios, self.congest_radios]
         for fault in self.generator.sample(faults, len(faults)):
             self.wait_random_time(max_gap_s)
             with self.record_fault(fault.__name__, fault in faults[-3:]):
@@ -204,9 +214,8 @@ class Fleet:
 def wait_for_rollout(operator: SiteOperator) -> None:
     """Waits until a further rollout is complete."""
     def count_rollouts() -> int:
-        rollouts = [call.response["rollout"] for call in operator.calls.copy()
-                    if (call.kind, call.status) == ("model", 200)]
-        return len({rollout["id"] for rollout in rollouts if rollout["state"] == "complete"})
+        return len({rollout["id"] for rollout in get_rollouts(operator.calls.copy())
+                    if rollout["state"] == "complete"})
 
     previous_count = count_rollouts()
     wait_until(lambda: count_rollouts() > previous_count, "a complete rollout")

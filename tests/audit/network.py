@@ -1,4 +1,4 @@
-"""Network namespaces behind veth links that can fall silent. The caller has a namespace of its own."""
+"""Network namespaces behind veth links that can fail. The caller has a namespace of its own."""
 
 import subprocess
 from collections.abc import Iterator

@@ -125,11 +125,23 @@ def check_picks(calls: list[Call], arms: list[Arm]) -> Iterator[Finding]:
                 yield Finding(check, f"{task_id} state={state} {pick} {grasps[task_id]}")
 
 
+def get_rollouts(calls: list[Call]) -> list[Event]:
+    return [call.response["rollout"] for call in calls
+            if (call.kind, call.status) == ("model", 200) and call.response["rollout"]]
+
+
+def check_stops(calls: list[Call]) -> Iterator[Finding]:
+    """All versions run the same code, so only the operator has a reason to stop one."""
+    for reason in {rollout["stop_reason"] for rollout in get_rollouts(calls)}:
+        if reason and "an operator" not in reason:
+            yield Finding("rollout.good_version_stopped", reason)
+
+
 def check_reported_versions(calls: list[Call], arms: list[Arm]) -> Iterator[Finding]:
     """An attempt's `model_versions` are the first and the last version that its arm has run."""
     attempt_runs = {key: runs for arm in arms for key, runs in arm.get_attempt_runs().items()}
-    for call in calls:
-        for attempt in call.response["attempts"] if (call.kind, call.status) == ("read", 200) else ():
+    for call in (call for call in calls if (call.kind, call.status) == ("read", 200)):
+        for attempt in call.response["attempts"]:
             versions = {f"v{run['tags']['version']}"
                         for run in attempt_runs.get((call.subject, attempt["attempt"]), ())}
             reported = attempt.get("model_versions", [])

@@ -132,11 +132,14 @@ def remove_timing_findings(findings: list[Finding]) -> list[Finding]:
             not (finding.check == "P3.fleetsim" and "never placed it" in finding.detail)]
 
 
-def audit_test_run(directory: Path) -> list[Finding]:
-    """Checks the timing only with AUDIT_CHECKS_TIMING=1, which needs an idle host."""
-    findings = audit_run([directory])
+def select_test_findings(findings: list[Finding]) -> list[Finding]:
+    """Keeps those on timing only with AUDIT_CHECKS_TIMING=1, which needs an idle host."""
     checks_timing = os.environ.get("AUDIT_CHECKS_TIMING") == "1"
     return findings if checks_timing else remove_timing_findings(findings)
+
+
+def audit_test_run(directory: Path) -> list[Finding]:
+    return select_test_findings(audit_run([directory]))
 
 
 def audit_scenario(scenario: Path, mode: str, output: Path, seed: int) -> list[Finding]:

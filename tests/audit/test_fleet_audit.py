@@ -13,9 +13,9 @@ from arm_checks import MAX_IMAGE_ERROR
 from cluster import BINARY_DIRECTORY
 from fleet_audit import FleetRecord, check_fleet_record, load_fleet_record
 from history import SECOND_NS, Event
-from operator_checks import EXPECTED_STATUSES, get_feed, group_task_calls
+from operator_checks import EXPECTED_STATUSES, get_feed, get_rollouts, group_task_calls
 from recording_operator import OPEN_TASK, PURGED_SITE
-from run_audit import remove_timing_findings, run_fleet
+from run_audit import run_fleet, select_test_findings
 from tagged_frames import measure_image_error, render_frame
 
 if not list(BINARY_DIRECTORY.glob("../python/fleetbrain/*.so")):
@@ -138,6 +138,8 @@ MUTATIONS: dict[str, Callable[[FleetRecord], object]] = {
     "takeover.new_task": assign_tasks_in_takeover,
     "rollout.mixed_attempt": mix_versions,
     "rollout.wrong_version": mix_versions,
+    "rollout.good_version_stopped": lambda record: get_rollouts(get_calls(record))[0].update(
+        stop_reason="version v2 takes 96% longer for a pick"),
     "purge.id_accepted_again": lambda record: set_status(find_purged_calls(record)[-1], 201),
     "purge.content_forgotten": lambda record: find_purged_calls(record)[-1].request.update(
         payload=None),
@@ -153,7 +155,7 @@ def find_failed_checks(record: FleetRecord) -> set[str]:
 
 
 def test_fleet_has_no_finding(pickled_record: bytes) -> None:
-    assert remove_timing_findings([*check_fleet_record(pickle.loads(pickled_record))]) == []
+    assert select_test_findings([*check_fleet_record(pickle.loads(pickled_record))]) == []
 
 
 @pytest.mark.parametrize("check", MUTATIONS)
@@ -166,8 +168,9 @@ def test_check_rejects_mutation(pickled_record: bytes, check: str) -> None:
 def test_each_kind_of_call_rejects_a_status(pickled_record: bytes) -> None:
     """A success is wrong for a request that must be refused, such as a second takeover."""
     record = pickle.loads(pickled_record)
-    get_calls(record)[:0] = [Call(kind, None, {"ids": []}, 0, 0, 500 if 200 in statuses else 200, {})
-                             for kind, statuses in EXPECTED_STATUSES.items()]
+    get_calls(record)[:0] = [
+        Call(kind, None, {"ids": []}, 0, 0, 500 if 200 in statuses else 200, {})
+        for kind, statuses in EXPECTED_STATUSES.items()]
     assert {f"api.{kind}_status" for kind in EXPECTED_STATUSES} <= find_failed_checks(record)
 
 
