@@ -102,6 +102,9 @@ All at 0.5.0 before the first finding's fix. Local runs shared 32 cores with a l
 |---|---|---|---|---|---|
 | `zone_faults`, virtual | 52711 | 2,825,000 | 3,668 | | No finding |
 | `zone_faults`, real | 954362636 | 2,824,912 | 4,155 | 22,767 | No finding |
+| `zone_faults`, stalled | 954362636 | 2,824,904 | 3,443 | 28,243 | No finding |
+| All seven, virtual | 138599237 | | | | No finding |
+| `fleet`, without the lost disk | 954362636 | 1,184,530 | 3,527 | 42,389 | Two good versions stopped |
 | `fleet`, one round of faults | 1 | 593,951 | 1,875 | 23,097 | One good version stopped |
 | `fleet`, separate machines | 730412 | 2,040,314 | 4,621 | 43,322 | One good version stopped. 171 takeovers, 1,280 purged ids submitted again, 9 ended rollouts. 5 of 3,973 attempts changed version, each in a fault |
 | `zones_and_power` | 48211 | 6,107,810 | 8,422 | 26,666 | The second finding, and no other |
