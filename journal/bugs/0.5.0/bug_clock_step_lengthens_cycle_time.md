@@ -4,4 +4,4 @@
   A new leader's clock was two days ahead. In virtual time a step of 30 s was enough, on 3 of 3 seeds ("93% to 97% longer"). `model compare` had the same times.
 - **Cause:** a pick's cycle time was the difference of two wall clock readings, possibly of two leaders. A cap of 10 minutes bounded one pick, but every open attempt spans the step.
 - **Fix:** the time is the robot's own, from the attempt's trace. A pick without a trace has no time.
-- **Tests:** `clock_step_lengthens_cycle_time`, and the audit's `rollout.good_version_stopped`.
+- **Tests:** `clock_step_lengthens_cycle_time`, `RolloutTest.CycleTimeIsTheRobotsOwnAndAPickWithoutOneIsUntimed`, and the audit's `rollout.good_version_stopped`.
