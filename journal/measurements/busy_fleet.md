@@ -235,3 +235,9 @@ The sizes stay 50 and 40 machines, with one more that merges the histories.
 
 The machines mostly wait. Without an outage, roaming gap or scene change in the 1.3 s before, working arms fell back only in seed 3: 85 periods with 400 ticks in one second at one site, and 39 ticks elsewhere.
 The slowest chunks' downlink of 0.6 s is as long as a roaming gap.
+
+## The fifth question
+
+What does release 0.5.0 itself measure? Since b8ca1118 the robot's link rules, placement and the receive path have changed, and the manual may give only figures of the final code.
+Virtual time has no stalls, tunnels or disks, and one host cannot carry the packets. The sizes stay 50 and 40 machines, at about 100 Mbit/s each, and one of the arms' machines merges
+the histories afterwards. The seeds are new: 9101 to 9103, as in virtual time.

@@ -156,7 +156,7 @@ one robot machine that ran its ticks late just as its arms returned from the out
 
 The other runs of that commit, each made once with seed 1, had no violation either. The first three ran
 at the same time, on disjoint subsets of those machines. All figures are in
-[performance.md](../../docs/reference/performance.md#separate-machines).
+[performance.md](performance_before_0.5.0.md#separate-machines).
 
 | Run | Exit | Avoidable ppm | Longest recovery | The same, while P4 was in force | p99 of saving a pick |
 |---|---|---|---|---|---|

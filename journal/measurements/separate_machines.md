@@ -1,7 +1,7 @@
 # Late stamping and link control on separate machines
 
 The new [timing rules](../decisions/link/late_start.md) and [link controller](../decisions/link/link_control.md) were tuned in virtual time. Do they hold with real
-processes? [Capacity](../../docs/reference/capacity.md#scenarios-with-real-processes) describes the machines. In the fleets' runs, each ledger
+processes? [Capacity](capacity_before_0.5.0.md#scenarios-with-real-processes) describes the machines. In the fleets' runs, each ledger
 replica and each robot host had a machine of its own, and the other brains shared the replicas' machines.
 [capacity_results.md](capacity_results.md) has the runs of the previous design.
 

@@ -24,7 +24,7 @@ to 3 have 0 to 16 ppm. The two changes were not measured separately.
 
 ## Sizing
 
-The results are in [capacity](../../../docs/reference/capacity.md). With `"hold"`, 8, 12 and 14 brains missed first the limit of 0.5 owner
+The results are in [capacity](../../measurements/capacity_before_0.5.0.md). With `"hold"`, 8, 12 and 14 brains missed first the limit of 0.5 owner
 changes an arm (0.89, 0.57, 0.53), because each of the three faults moves one brain's arms. The daily fleet on 15 had
 33 ppm while working, against 25.
 

@@ -2,7 +2,7 @@
 
 With an instant policy and 5,000 arms on each of three brains, real runs were reported to violate P4 from the
 power-on. The aims were to find the limit, to degrade at it, and to bring a chunk's CPU time from 100 to 75 us in
-`peak_500`, and from 26 to 18 us with an instant policy. [Performance](../../../docs/reference/performance.md#brain) has the current figures.
+`peak_500`, and from 26 to 18 us with an instant policy. [Performance](../../measurements/performance_before_0.5.0.md#brain) has later figures.
 
 The runs are `benchmarks/brain/trace_counters.py` on `instant_policy.toml` with 15,000 arms and 5 or 10 measured seconds,
 on otherwise idle 32-core guests, alternating with `b14f337`. Rates are means of one brain. "A minimum of 8 Hz" sets

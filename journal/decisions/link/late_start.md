@@ -21,7 +21,7 @@ They met the scenarios that they were tuned on, and failed between them:
 | `slow_call`, avoidable | 2,145, with deferred chunks counted as control | 23,578 | 2,346 |
 | `mixed_brains`, avoidable | 4,907 | 385 | 256 |
 
-The last column precedes the new link controller, which sends fewer copies. [Capacity](../../../docs/reference/capacity.md) has the
+The last column precedes the new link controller, which sends fewer copies. [Capacity](../../measurements/capacity_before_0.5.0.md) has the
 current figures.
 
 ## Decisions

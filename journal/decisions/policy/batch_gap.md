@@ -55,7 +55,7 @@ At 20 and 80 ms an input is copied 1.00-1.03 times. A strict bound of one needs 
 
 ## Results
 
-Three runs that alternate with 0.4.0 are in [the manual](../../../docs/reference/performance.md#camera-images). No image or position was wrong. The one miss, 7,178 requests a second,
+Three runs that alternate with 0.4.0 are in [the measurements](../../measurements/performance_before_0.5.0.md#camera-images). No image or position was wrong. The one miss, 7,178 requests a second,
 was in the run from which the hypervisor withheld 5% of the CPU time. Three later runs, with an unrelated experiment in the planner, had 7,611 without steal time, and 5,755 and 6,382 with it.
 libjpeg has 58% of the busy time at that load, and copies have 9%.
 
