@@ -1493,8 +1493,8 @@ components:
       properties:
         baseline: &version_counts
           type: object
-          required: [version, picked, failed, cycle_ms_sum, cycle_ms_square_sum, success_rate,
-                     cycle_s]
+          required: [version, picked, failed, untimed_picks, cycle_ms_sum, cycle_ms_square_sum,
+                     success_rate, cycle_s]
           properties: &version_properties
             version: {type: [string, "null"]}
             picked: {$ref: "#/components/schemas/Count"}
@@ -1524,8 +1524,8 @@ components:
           description: The counts begin with the newest rollout
           items:
             type: object
-            required: [version, declared, brains, robots, picked, failed, cycle_ms_sum,
-                       cycle_ms_square_sum, success_rate, cycle_s]
+            required: [version, declared, brains, robots, picked, failed, untimed_picks,
+                       cycle_ms_sum, cycle_ms_square_sum, success_rate, cycle_s]
             properties:
               <<: *version_properties
               declared: {type: boolean, description: In the leader's configuration}
