@@ -113,6 +113,22 @@ TEST_F(LeaseTest, RobotWhoseBrainsWereRemovedGetsNewOnes) {
   EXPECT_NE(config.find_brain(BrainId{reply.active_grant().brain_id()}), nullptr);
 }
 
+TEST_F(LeaseTest, RobotWhoseOwnerWasRemovedBeforeItsGrantArrivedGetsANewOne) {
+  const proto::RobotStatus before = get_robot(1);
+  ClusterConfig config = *site.config;
+  std::erase_if(config.brains, [&](const BrainConfig& brain) {
+    return brain.id.value == before.owner().brain_id();
+  });
+  site.update_config(config);
+  robot.state.clear_active_epoch();
+  robot.state.clear_adopted_epoch();
+  robot.state.set_control_state(proto::SyncRequest::CONTROL_STATE_STARTING);
+  const proto::SyncReply reply = robot.send_sync();
+  EXPECT_GT(reply.active_grant().epoch(), before.standby().epoch());
+  EXPECT_NE(config.find_brain(BrainId{reply.active_grant().brain_id()}), nullptr);
+  EXPECT_FALSE(robot.send_sync().has_active_grant());
+}
+
 TEST_F(LeaseTest, StandbyIsRenewedOnceAfterItsAddressHasChanged) {
   const proto::Lease standby = get_robot(1).standby();
   set_robot_ports(*site.config, 999);

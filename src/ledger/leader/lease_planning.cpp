@@ -166,6 +166,10 @@ bool plan_sync_leases(BrainTime now, LeaderContext& context, const proto::RobotC
       find_missing_brain(context, *standby, sync.standby_epoch()) != nullptr) {
     return false;
   }
+  // The owner's brain can have no grant, and a robot fails over only from an owner that it holds.
+  if (owner->epoch() > active_epoch) {
+    context.placement.set_robot_brains(now, robot_id, {});
+  }
   const bool has_input_fault = is_input_fault(sync.go_local_reason());
   PlacementDecision decision = context.placement.decide_placement(
       now, robot_id,
