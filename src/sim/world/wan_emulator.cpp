@@ -10,9 +10,7 @@ constexpr Duration kWanQueueLength = 100ms;
 constexpr Duration kRetransmissionTimeout = 200ms;
 constexpr int kMaxRetransmissionCount = 6;
 
-std::array<std::size_t, 2> list_queues(std::size_t source_zone, std::size_t destination_zone) {
-  return {2 * source_zone, 2 * destination_zone + 1};
-}
+bool has_rate_override(const Fault& fault) { return fault.wan.mbit_s.has_value(); }
 
 }  // namespace
 
@@ -21,8 +19,10 @@ WanEmulator::WanEmulator(const Scenario& scenario)
       brains_(scenario.zones.empty() ? std::vector<BrainLocation>{}
                                      : list_initial_brains(scenario)),
       links_(scenario.zones.size()),
+      outbound_queues_(links_.size()),
       cellular_outage_counts_(scenario.cellular ? scenario.sites.size() : 0),
-      idle_times_(2 * (links_.size() + cellular_outage_counts_.size())),
+      idle_times_(2 * (links_.size() + cellular_outage_counts_.size() +
+                       std::ranges::count_if(scenario.faults, has_rate_override))),
       usage_(idle_times_.size()) {
   for (std::uint32_t zone = 0; zone < links_.size(); ++zone) {
     update_link(zone);
@@ -53,8 +53,8 @@ std::optional<Duration> WanEmulator::forward_datagram(Duration now, std::uint32_
   if (source_zone == destination_zone) {
     return delay;
   }
-  for (const std::size_t queue : list_queues(source_zone, destination_zone)) {
-    const std::optional<WanSettings>& link = links_[queue / 2];
+  for (const auto& [zone, queue] : list_queues(source_zone, destination_zone)) {
+    const std::optional<WanSettings>& link = links_[zone];
     if (!link || (link->max_packet_bytes > 0 && payload_bytes > link->max_packet_bytes) ||
         (link->mbit_s > 0 && idle_times_[queue] - now > kWanQueueLength)) {
       return std::nullopt;
@@ -74,8 +74,8 @@ std::optional<Duration> WanEmulator::forward_message(Duration now, std::uint32_t
   if (!delay || source_zone == destination_zone) {
     return delay;
   }
-  for (const std::size_t queue : list_queues(source_zone, destination_zone)) {
-    *delay += enqueue_bytes(now, queue, byte_count + kIpHeaderBytes, links_[queue / 2]->mbit_s);
+  for (const auto& [zone, queue] : list_queues(source_zone, destination_zone)) {
+    *delay += enqueue_bytes(now, queue, byte_count + kIpHeaderBytes, links_[zone]->mbit_s);
   }
   const double loss = 1 - (1 - links_[source_zone]->loss) * (1 - links_[destination_zone]->loss);
   for (int loss_count = 0; loss > 0 && random.draw_bernoulli(loss); ++loss_count) {
@@ -116,6 +116,12 @@ void WanEmulator::raise_idle_times(const WanQueueTimes& idle_times) {
   }
 }
 
+std::array<std::pair<std::uint32_t, std::size_t>, 2> WanEmulator::list_queues(
+    std::uint32_t source_zone, std::uint32_t destination_zone) const {
+  return {{{source_zone, outbound_queues_[source_zone]},
+           {destination_zone, outbound_queues_[destination_zone] + 1}}};
+}
+
 Duration WanEmulator::enqueue_bytes(Duration now, std::size_t queue, std::size_t byte_count,
                                     double mbit_s) {
   if (mbit_s <= 0) {
@@ -130,6 +136,14 @@ Duration WanEmulator::enqueue_bytes(Duration now, std::size_t queue, std::size_t
 
 void WanEmulator::update_link(std::uint32_t zone) {
   links_[zone] = apply_wan_faults(scenario_, zone, faults_);
+  std::size_t link_index = zone;
+  for (const Fault* fault : faults_) {
+    if (fault->zone == zone && has_rate_override(*fault)) {
+      link_index = links_.size() + cellular_outage_counts_.size() +
+                   std::count_if(scenario_.faults.data(), fault, has_rate_override);
+    }
+  }
+  outbound_queues_[zone] = 2 * link_index;
 }
 
 void SharedWanQueues::add_usage(Duration start_time, const WanQueueTimes& usage) {

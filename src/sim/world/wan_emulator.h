@@ -1,7 +1,9 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "sim/scenario/zones.h"
@@ -12,7 +14,8 @@ namespace fleetbrain::sim {
 inline constexpr std::size_t kIpHeaderBytes = 28;  // IPv4 and UDP.
 
 // One time for each queue. Zone z has the outbound queue 2z and the inbound queue 2z + 1. With
-// [cellular], the uplink and the downlink of each site follow those of the zones.
+// [cellular], the uplink and the downlink of each site follow those of the zones. Each fault that
+// sets a rate then has two queues, so that a backlog at one rate does not outlast that rate.
 using WanQueueTimes = std::vector<Duration>;
 
 // The links between the zones and the backbone, for the traffic of one thread or process. Several
@@ -29,7 +32,7 @@ class WanEmulator {
     return brain < brains_.size() ? brains_[brain].zone : 0;
   }
 
-  // Both accept every fault.
+  // Both accept every fault. One that sets a rate must be an element of the scenario's faults.
   void start_fault(const Fault& fault);
   void end_fault(const Fault& fault);
 
@@ -54,6 +57,10 @@ class WanEmulator {
   void raise_idle_times(const WanQueueTimes& idle_times);
 
  private:
+  // Returns (zone, queue) for the outbound side of the source and the inbound side of the
+  // destination.
+  [[nodiscard]] std::array<std::pair<std::uint32_t, std::size_t>, 2> list_queues(
+      std::uint32_t source_zone, std::uint32_t destination_zone) const;
   // Returns the time until the queue has sent the bytes.
   Duration enqueue_bytes(Duration now, std::size_t queue, std::size_t byte_count, double mbit_s);
   void update_link(std::uint32_t zone);
@@ -62,6 +69,7 @@ class WanEmulator {
   std::vector<BrainLocation> brains_;
   std::vector<const Fault*> faults_;                   // In the order of their starts.
   std::vector<std::optional<WanSettings>> links_;      // Per zone; absent in an outage.
+  std::vector<std::size_t> outbound_queues_;           // Per zone, at its current rate.
   std::vector<std::uint32_t> cellular_outage_counts_;  // Per site, with [cellular].
   WanQueueTimes idle_times_;                           // When each queue becomes empty.
   WanQueueTimes usage_;

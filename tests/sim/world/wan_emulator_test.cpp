@@ -63,6 +63,20 @@ TEST_F(WanEmulatorTest, EmulatorsShareALinksRate) {
   EXPECT_NEAR(delivered_count, 10'100, 10);
 }
 
+TEST_F(WanEmulatorTest, BacklogEndsWithTheRateThatCausedIt) {
+  scenario.faults = {{.kind = kWanDegrade, .zone = 1, .wan = {.mbit_s = 1}},
+                     {.kind = kWanDegrade, .zone = 0, .wan = {.mbit_s = 0.008}}};
+  WanEmulator wan(scenario);
+  SharedWanQueues queues;
+  wan.start_fault(scenario.faults[1]);
+  EXPECT_EQ(wan.forward_message(0s, 0, 1, 972, random), 1010ms);
+  EXPECT_EQ(send_packet(wan, 0, 1, 100ms), std::nullopt);
+  wan.end_fault(scenario.faults[1]);
+  queues.add_usage(0s, wan.take_usage());
+  wan.raise_idle_times(queues.get_idle_times());
+  EXPECT_EQ(send_packet(wan, 0, 1, 200ms), 11ms);
+}
+
 TEST_F(WanEmulatorTest, OverlappingFaultsOverrideOnlyTheirOwnKeys) {
   const Fault delay{.kind = kWanDegrade, .zone = 1, .wan = {.delay = 50ms}};
   const Fault size_limit{.kind = kWanDegrade, .zone = 1, .wan = {.max_packet_bytes = 971}};
