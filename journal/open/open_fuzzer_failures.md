@@ -36,6 +36,33 @@ These causes of P4 remain in reruns of slow schedules:
 | 42398, 11; 40903; 21096 | Scene changes void the first chunks, at a turnaround of 350 ms or more |
 | 4583, 16 | Both brains fail on a busy link with a round trip of 160 ms, where the rounds that confirm it are a round trip apart |
 
+## P4 by cause
+
+Seeds 10000001-10100000 at the commit before [these rules](../decisions/link/recovery_causes.md): **91 violate P4, or 9.1 in 10,000. The target of 1 is missed.**
+53 have a round trip of 150 ms or more, 23 include a boot, and 52 end within 2.3 s.
+
+A script read every message of the violating robot, and gave each seed the first row below that applies. A row is thus a circumstance, and only the seeds that it names were read.
+
+| Circumstance | Seeds | Causes that were read | State |
+|---|---|---|---|
+| A quarantine | 5 | It outlasts the checker's bound after a hang, by up to 16 s (10011610, 10060520). A clone serves its original's quarantine, which the checker does not know (10000763, 10042344) | Open |
+| A takeover has ended | 6 | The takeover has dropped the grants and the ledger has no quorum, but the checker counts them as usable (10003122, 10005456, 10028512). Only the ledger can tell the robot of the end. A delayed request starts a takeover after its refusal and its end, and the arm never returns (10067629) | Open |
+| A trial | 8 | A slowed brain with several workers puts a healthy arm on trial and reports no stall. The arm waits a horizon beside a free standby, for the sake of P8 (10034087) | Open |
+| The owner sheds the arm | 2 | The standby is full, and the ledger has no quorum (10013458) | Open |
+| A WAN drops large packets | 6 | A first owner that lacks the request got the time of an unmeasured policy (10001809). The checker compares the limit with the observation alone, and not the request (10003372) | The first is shorter, and can still take 2.3 s |
+| A WAN's rate | 3 | None read. The emulator kept a backlog after the fault (50844) | That is fixed |
+| A WAN's loss | 4 | Owner and standby are both behind 80% loss (10032464) | Open |
+| A policer | 6 | Probes and a policy state of 3 kB exceed it. The checker's demand omits the state (10029124) | Open |
+| An outage with a second interface | 14 | A boot, a change of interface and a failover follow each other at 400 ms a round trip. A change of interface discards the evidence against a dead owner (10077550). Replayed packets keep a booting robot on a dead interface (10073165). Copies of a 3 kB state fill 200 kbit/s (10022794) | Open |
+| A boot | 9 | The ledger names a dead owner, which got its first probe a turnaround later (10011180, 10021320, 10027739). A probe that waited in a paused brain set the round trip to 1.75 s (10014693) | Shorter |
+| No reply of the ledger for 1.4 s | 5 | Mostly a failover at 1 Hz on a route of 300 ms, with one lost packet (10032962, 10072724) | Shorter |
+| A slowed brain | 2 | None read | Open |
+| Several scene changes | 6 | Each voids the next chunk, at a batch of 300 ms (10033300) | Open |
+| Only a long route | 9 | Link control put 250 ms between the rounds that confirm a failure (10016152, 10016548). After a roaming gap the robot stayed on a backup with 50% loss (10050988, 10054340) | Shorter |
+| Other | 6 | A shared task stays queued for over 120 s after an arm has failed it (10042497, 10052678). Replayed probe replies of an unreachable standby cause a failover to it (10053673). An old delay puts 800 ms between probes (10016724) | Open |
+
+Seed 9005030 never recovered, because its [owner had been removed](../bugs/0.5.0/bug_removed_owner_is_never_replaced.md). That is fixed.
+
 ## Causes
 
 The named scenarios are expected failures in `tests/sim/virtual/regressions/`.
@@ -46,7 +73,6 @@ The named scenarios are expected failures in `tests/sim/virtual/regressions/`.
 | P8 | 900000429, 900002413, 900002494, 900007239 | A slow input's first quarantine lasts one period, and a kill or a pause then hides the next trial's result | [An excused trial no longer passes](../bugs/0.4.0/bug_long_batch_passes_trial.md); 900007239 still fails. A full first quarantine held healthy arms in 1cf4112 |
 | P8 | `copy_ends_before_restart_600010053` | Two running copies of the owner get the same requests, and each fails two batches. It happens on 2 of seeds 1-30, before and after the change of timing that made it happen on the file's own seed | None tried: neither copy knows of the other |
 | P8 | 900002703, 900003967 | Several workers run inputs of one robot at once | None tried |
-| P4 | 50844 at 5606b75f | Brains' messages that queue during 1.8 s at 20 kbit/s keep that transmission time after the fault. The emulated WAN then drops every datagram for 7 s more, while all home brains drain | It passes at 100 kbit/s. The emulator should rescale its backlog |
 | P4 | 900000658 | The robot serves a quarantine while the checker expects its return | None tried |
 
 The other violations of P4 were not traced: 900000703, 900003100, 900003107, 900003357, 900005820, 900006778, 900007130 and 900007365.

@@ -65,7 +65,8 @@ The previous port still receives.
 | Passes probes, but loses or delays three requests, or two if fallback is near | The owner answers, and whose hold-down has ended |
 | Has spent its budget | Any brain answers |
 | Works, but is not the first | Seven of eight probes were prompt, and whose hold-down has ended |
-| Is not the first, and the arm has been without a chunk for 250 ms | A preferred one answers promptly |
+| Is not the first, and the arm has been without a chunk for 500 ms | A preferred one answers promptly |
+| Is not the first, and a reply is overdue | The owner answers promptly, if that one is preferred and had been silent |
 | Is not the first, and has been silent for 10 s | Bytes are not metered, if that one is preferred |
 
 A failed interface is held down for 1 to 1.5 s. That doubles, up to 64 times, whenever it fails within 10 s of a return.
