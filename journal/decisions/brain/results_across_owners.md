@@ -35,10 +35,13 @@ The 53 schedules on the seeds 1-15, 795 runs:
 | A, B and C | 47 | 26 |
 
 A and B were not measured apart. On the seeds 10050001-10070000, which guided no rule, P8 fell from 25 to 14. The second run had only the seeds with a raising, slow, crashing or hanging input of over 400 ms.
-Both measurements precede the last form of B. **The target of under 1 in 10,000 is not met.**
+Both measurements precede the last form of B.
+With that form, and with faulty versions in the fuzzer, 10 of the new seeds 20000001-20006000 fail: 3 break P8 and 7 P4. Before, 203 of 100,000 failed: 103 and 91. **The target of under 1 in 10,000 is not met.**
 
 B first asked for its trial through `trial_count`, and waited until the failover deadline. A canary refuses such a trial, so one lost packet can send a robot back before it has a standby.
 On one seed each, four rollout scenarios then had 6 to 16 ppm of fallback against 0 to 2. That cause was inferred, not traced. `has_overdue_result` is a field of its own, which a canary ignores.
+Those four then have 0, 0, 7.6 and 10 ppm. The last, `canary_slow`, has 0 on the seeds 2-4. `busy_fleet` has 3.8 ppm against 4.5, on one seed.
+`move_before_failure_is_known` still fails on 2 of 30 seeds: its robot has no coverage for B's wait, and its batches are just too long for C.
 
 ## What remains
 

@@ -117,6 +117,7 @@ of them in a row than the policy's measured rate of stalls explains.
   remaining time to its next owner, until its program restarts. A brain that has seen that quarantine end runs a trial instead.
 - A brain announces a trial to the robot first. If a failover hides the result, the next slow trial gets the full quarantine. Of several copies of a brain, one runs it.
 - A robot that moves while its trial is overdue waits for the result, for 8 times as long as that trial had run.
+- [Further rules](../brain/results_across_owners.md) apply to a robot that changes its owner with a request unanswered.
 
 Limits: a robot that another fault moves during its trial can fail a third batch; see also the
 known limits. An input that is slow
