@@ -30,6 +30,8 @@ What was tried, with its numbers, including failures and wrong guesses. [`docs/`
 - [Scheduling and failover: what each mechanism gains](decisions/brain/scheduling.md)
 - [Timing margins: the last misses of the late start](decisions/brain/timing_margins.md)
 - [Porting the brain's timing rules from commit 1cf4112a](decisions/brain/timing_port.md)
+- [Scheduling: the exact rules](decisions/brain/scheduling_rules.md)
+- [Less work in the serial core](decisions/brain/serial_core.md)
 
 ## Ledger
 
@@ -65,6 +67,9 @@ What was tried, with its numbers, including failures and wrong guesses. [`docs/`
 - [A second radio](decisions/link/second_radio.md)
 - [A full cell of video](decisions/link/video_cell.md)
 - [Which picture a frame refers to](decisions/link/video_references.md)
+- [Failover: the exact rules](decisions/link/failover_rules.md)
+- [Link control, fragments and interfaces: the exact rules](decisions/link/link_rules.md)
+- [Slow recoveries, ranked by cause](decisions/link/recovery_causes.md)
 
 ## Operations
 
@@ -104,6 +109,7 @@ What was tried, with its numbers, including failures and wrong guesses. [`docs/`
 - [The video codec](decisions/policy/video_codec.md)
 - [Worker caches and two-stage policies](decisions/policy/worker_caches.md)
 - [openpi: sessions and versions](decisions/policy/openpi_sessions.md)
+- [Policy workers: the exact rules](decisions/policy/policy_rules.md)
 
 ## Robot
 
@@ -113,6 +119,7 @@ What was tried, with its numbers, including failures and wrong guesses. [`docs/`
 - [Recording and replay](decisions/robot/recording.md)
 - [Robot runtime: a tick that never waits, and a permit that cannot grasp twice](decisions/robot/robot_runtime.md)
 - [The arm's motion under slow policies](decisions/robot/slow_policy_motion.md)
+- [Grippers, motion and recording: the exact rules](decisions/robot/runtime_rules.md)
 
 ## Testing
 
