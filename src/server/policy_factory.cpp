@@ -84,6 +84,10 @@ bool can_update_policy(ConfigFile old_config, ConfigFile new_config, BrainId bra
       new_config.cluster.policy.max_batch > old_config.cluster.policy.max_batch) {
     return false;
   }
+  // BrainCore::update_config requires this of every policy.
+  if (old_config.cluster.policy.joints.size() != new_config.cluster.policy.joints.size()) {
+    return false;
+  }
   return old_config.cluster.policy.cache == new_config.cluster.policy.cache &&
          select_own_settings(old_config.adapter, brain_id) ==
              select_own_settings(new_config.adapter, brain_id) &&

@@ -24,6 +24,17 @@ TEST(ServerConfigTest, AReloadCannotRaiseMaxBatchAboveTheWarmUpOfAPythonPolicy) 
   EXPECT_TRUE(can_reload(PolicyKind::kSimulated, 9));
 }
 
+TEST(ServerConfigTest, AReloadCannotChangeTheJointCountOfASimulatedPolicy) {
+  ServerConfig old_config = make_config(PolicyKind::kSimulated, 8);
+  old_config.file.cluster.policy.joints = {{"first", JointType::kRevolute, -1, 1, 1, 1}};
+  ServerConfig new_config = old_config;
+  std::vector<JointSpecification>& joints = new_config.file.cluster.policy.joints;
+  joints.front().max_velocity = 2;
+  EXPECT_TRUE(check_reloadable(old_config, new_config, BrainId{}));
+  joints.push_back({"second", JointType::kRevolute, -1, 1, 1, 1});
+  EXPECT_FALSE(check_reloadable(old_config, new_config, BrainId{}));
+}
+
 TEST(ServerConfigTest, AReloadCannotMoveTheSecretsDirectory) {
   const ServerConfig old_config = make_config(PolicyKind::kSimulated, 8);
   ServerConfig new_config = old_config;
