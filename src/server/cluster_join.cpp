@@ -29,12 +29,15 @@ BrainId draw_brain_id() {
       static_cast<std::uint32_t>(SecureRandom(generate_secret_key()).draw_integer() % kIdCount)};
 }
 
+std::string add_default_port(const std::string& host) {
+  const bool has_port = host.find(':') != std::string::npos && !host.ends_with(']');
+  return has_port ? host : fmt::format("{}:{}", host, kDefaultPeerPort);
+}
+
 // Asks each address of `host` in turn, until one answers or refuses.
 PeerQueryResult query_host(const std::string& host, BrainId brain_id,
                            const ClusterSecrets& secrets) {
-  const bool has_port = host.find(':') != std::string::npos && !host.ends_with(']');
-  const auto endpoints =
-      resolve_endpoints(has_port ? host : fmt::format("{}:{}", host, kDefaultPeerPort));
+  const auto endpoints = resolve_endpoints(add_default_port(host));
   if (!endpoints) {
     return {.text = endpoints.error().message};
   }
@@ -54,6 +57,11 @@ PeerQueryResult query_host(const std::string& host, BrainId brain_id,
 // Has no deadline: an autoscaler can start a brain in a zone whose WAN is down.
 Result<PeerQueryResult> query_hosts(const std::vector<std::string>& hosts, BrainId brain_id,
                                     const ClusterSecrets& secrets) {
+  for (const std::string& host : hosts) {
+    if (const Result<HostPort> parsed = parse_host_port(add_default_port(host)); !parsed) {
+      return Error{"--join: " + parsed.error().message};
+    }
+  }
   std::string logged_error;
   for (Duration delay = kJoinRetryInterval;; delay = std::min(2 * delay, kClusterPollInterval)) {
     std::vector<std::string> errors;

@@ -214,6 +214,14 @@ def test_brain_that_starts_while_no_host_answers_joins_later(
     wait_until(lambda: [brain["zone"] for brain in list_joined_brains(cluster)] == ["cloud"])
 
 
+@pytest.mark.parametrize("address", ["127.0.0.1:99999", "127.0.0.1:", "http://127.0.0.1:7401/"])
+def test_malformed_address_is_not_retried(
+        create_cluster: Callable[..., LocalCluster], address: str) -> None:
+    config_path = create_joining_host(create_cluster(), "malformed")
+    result = run_fleetbrain("brain", "--config", config_path, "--join", address, expected_status=1)
+    assert f'--join: address "{address}" is not HOST:PORT' in result.stderr
+
+
 def test_refusal_names_its_cause(cluster: LocalCluster) -> None:
     def get_refusal(config_path: Path, *options: object) -> str:
         return run_fleetbrain(*list_join_arguments(cluster, config_path), *options,

@@ -7,6 +7,7 @@
 #include <cstring>
 #include <memory>
 
+#include "support/common/check.h"
 #include "support/common/text.h"
 
 namespace fleetbrain {
@@ -45,7 +46,7 @@ bool is_loopback(const Endpoint& endpoint) {
   return std::memcmp(endpoint.address.data(), &in6addr_loopback, endpoint.address.size()) == 0;
 }
 
-Result<std::vector<Endpoint>> resolve_endpoints(std::string_view text) {
+Result<HostPort> parse_host_port(std::string_view text) {
   const std::size_t colon = text.rfind(':');
   const std::string_view port_text = colon == std::string_view::npos ? "" : text.substr(colon + 1);
   const auto port = parse_integer<std::uint16_t>(port_text);
@@ -56,6 +57,13 @@ Result<std::vector<Endpoint>> resolve_endpoints(std::string_view text) {
   if (host.starts_with('[') && host.ends_with(']')) {
     host = host.substr(1, host.size() - 2);
   }
+  return HostPort{std::move(host), *port};
+}
+
+Result<std::vector<Endpoint>> resolve_endpoints(std::string_view text) {
+  const Result<HostPort> host_port = parse_host_port(text);
+  RETURN_IF_ERROR(host_port);
+  const auto& [host, port] = *host_port;
   const addrinfo hints{.ai_socktype = SOCK_DGRAM};
   addrinfo* addresses = nullptr;
   if (const int error = getaddrinfo(host.c_str(), nullptr, &hints, &addresses); error != 0) {
@@ -65,7 +73,7 @@ Result<std::vector<Endpoint>> resolve_endpoints(std::string_view text) {
   std::vector<Endpoint> endpoints;
   for (const addrinfo* address = addresses; address != nullptr; address = address->ai_next) {
     if (const Endpoint endpoint = to_endpoint(*address->ai_addr); !is_link_local_ipv6(endpoint)) {
-      endpoints.push_back({endpoint.address, *port});
+      endpoints.push_back({endpoint.address, port});
     }
   }
   if (!endpoints.empty()) {

@@ -28,8 +28,15 @@ bool is_loopback(const Endpoint& endpoint);
 // True for 0.0.0.0 and ::.
 bool is_wildcard(const Endpoint& endpoint);
 
-// Parses "host:port" or "[ipv6]:port". Blocks on the resolver if the host is a name. Skips
-// link-local IPv6 addresses, and fails if the host has no other.
+struct HostPort {
+  std::string host;
+  std::uint16_t port = 0;
+};
+
+// Parses "host:port" or "[ipv6]:port".
+Result<HostPort> parse_host_port(std::string_view text);
+// `text` is as for parse_host_port. Blocks on the resolver if the host is a name. Skips link-local
+// IPv6 addresses, and fails if the host has no other.
 Result<std::vector<Endpoint>> resolve_endpoints(std::string_view text);
 // The first of resolve_endpoints.
 Result<Endpoint> resolve_endpoint(std::string_view text);
