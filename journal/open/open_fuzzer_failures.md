@@ -61,8 +61,9 @@ A script read every message of the violating robot, and gave each seed the first
 | Only a long route | 9 | Link control put 250 ms between the rounds that confirm a failure (10016152, 10016548). After a roaming gap the robot stayed on a backup with 50% loss (10050988, 10054340) | Shorter |
 | Other | 6 | A shared task stays queued for over 120 s after an arm has failed it (10042497, 10052678). Replayed probe replies of an unreachable standby cause a failover to it (10053673). An old delay puts 800 ms between probes (10016724) | Open |
 
-After those rules, 17 of the new seeds 20000001-20008000 violate P4, or 21 in 10,000. **That shows no lower rate;** a fall by a fifth, as in the reruns, would need far more seeds.
-The rules did not cause the seven among the first 5,000, which were not traced: with 20 values of `seed` each, their schedules violate P4 in 33 of 140 runs before, and in 23 after.
+After those rules, 17 of the new seeds 20000001-20008000 violate P4, or 21 in 10,000. **That is above the earlier rate, and shows no gain.**
+They were not traced. The earlier code fails 11 of these 17 with the same `seed`; it was not run on the whole range.
+With other values of `seed`, their schedules violate P4 in 62 of 240 runs before, in 55 with these rules alone, and in 45 with the other changes up to 0d504373.
 
 Seed 9005030 never recovered, because its [owner had been removed](../bugs/0.5.0/bug_removed_owner_is_never_replaced.md). That is fixed.
 
