@@ -241,3 +241,58 @@ The slowest chunks' downlink of 0.6 s is as long as a roaming gap.
 What does release 0.5.0 itself measure? Since b8ca1118 the robot's link rules, placement and the receive path have changed, and the manual may give only figures of the final code.
 Virtual time has no stalls, tunnels or disks, and one host cannot carry the packets. The sizes stay 50 and 40 machines, at about 100 Mbit/s each, and one of the arms' machines merges
 the histories afterwards. The seeds are new: 9101 to 9103, as in virtual time.
+
+## Commit 4e961f57, release 0.5.0
+
+**No promise was violated, and all 99,806 picks were saved once. The target for fallback was missed on all three seeds, and that for frames on one.** The machines lost about three times as much CPU time
+to other guests as those of b8ca1118. No older commit ran on them, so these runs do not show whether the code has become worse. No machine was excluded, and no run was repeated.
+
+| Figure | b8ca1118 | This commit | Virtual time, same seeds | Target |
+|---|---|---|---|---|
+| Avoidable fallback, ppm | 42; 41; 46 | 93; 63; 346 | 6; 5; 10 | 25 in virtual time |
+| Of working arms | 17; 11; 30 | **84; 52; 358** | 4; 3; 4 | 25 |
+| Their rate, Hz | 10.02; 10.01; 10.01 | 9.99; 9.99; 9.96 | 10.0 | 9.75 |
+| Their frame at p10, kB of 20 | 20; 20; 20 | **14.1**; 20; 19.4 | 20 | 19 |
+| Their plan age at p99, ms | 263; 262; 269 | 322; 327; 399 | 216-217 | 230 in virtual time |
+| Failover at p99, ms | 579; 904; 701 | 822; 706; 839 | 344; **685**; 335 | 400 in virtual time |
+| Longest recovery, ms | 646; 598; 809 | 822; 784; 707 | At most **601** | 500 in virtual time |
+| Cold start, ms | 1,211; 1,038; 845 | 1,296; 1,033; 1,405 | Below 800 | 800 in virtual time |
+| Late ticks | 0.85%; 1.42%; 1.17% | 1.89%; 2.06%; 2.76% | 0 | |
+| The brains' CPU time for a chunk, us | 456; 446; 430 | 431; 433; 453 | | |
+
+| Phase, ms | p50 | p90 | p99 | Last | Limit, p50 |
+|---|---|---|---|---|---|
+| Working arms: observation to arrival | 89; 83; 84 | 121; 111; 114 | 163; 150; 164 | 679; 684; 690 | 56 |
+| Of that: uplink | 13; 13; 13 | 19; 19; 20 | 35; 36; 44 | 242; 349; 499 | 9 |
+| Queue | 12; 11; 11 | 26; 24; 24 | 45; 39; 40 | 218; 138; 161 | 0 |
+| Model | 53; 49; 49 | 73; 65; 66 | 96; 86; 87 | 391; 189; 209 | 38 |
+| Downlink | 9; 9; 9 | 15; 15; 16 | 32; 33; 41 | 614; 611; 609 | 9 |
+| Working arms: arrival to start | 27; 25; 27 | 59; 51; 57 | 124; 145; 198 | 607; 646; 664 | 3 |
+| Power-on to the first grant | 322; 246; 302 | 778; 569; 811 | 971; 675; 960 | 1,146; 848; 1,015 | 23 |
+| Power-on to the first chunk | 447; 358; 416 | 890; 675; 917 | 1,094; 781; 1,077 | 1,248; 965; 1,324 | 65 |
+| Link back to the first chunk | 183; 167; 170 | 273; 244; 243 | 453; 370; 450 | 521; 560; 491 | 106 |
+| Owner killed to the next owner's first chunk | 400; 286; 330 | 616; 536; 564 | | 822; 620; 634 | 162 |
+| The same for a paused owner | 319; 305; 339 | 406; 550; 513 | | 475; 706; 839 | 162 |
+
+The limits are counted as for 0.4.0, above. A chunk's median is 1.5 to 1.6 times its limit, a failover's 1.8 to 2.5 times, and a power-on's 5.5 to 7 times.
+
+| Seed 9103 | Brain machines: p50 | p90 | Highest | Arm machines: p50 | p90 | Highest |
+|---|---|---|---|---|---|---|
+| Workers in the model, % of the time | 82 | 83 | 84 | | | |
+| Mean batch size | 2.7 | 2.9 | 3.0 | | | |
+| Ledger syncs, % of the time, summed over a machine's replicas | 0 | 98 | 160 | | | |
+| Cores: the product or the arms, with system calls | 0.25 | 0.57 | 0.72 | 0.55 | 0.65 | 0.80 |
+| Cores: the tunnel, the kernel and the sampler | 0.62 | 0.72 | 1.17 | 0.44 | 0.89 | 1.23 |
+| Cores: waiting for the disk | 0 | 0.10 | 0.16 | 0.25 | 0.32 | 0.34 |
+| Cores: stolen by the host | **0.40** | 0.88 | 1.71 | **0.45** | 1.40 | 1.83 |
+| Cores: idle | 1.64 | 2.12 | 2.46 | 1.13 | 1.66 | 1.90 |
+| Longest stall, ms | 15 | 49 | 122 | 16 | 50 | 108 |
+
+In the other seeds, the median machine lost 0.27-0.34 cores. No socket dropped a datagram. The machines mostly wait, and the tunnel takes more than twice as much as the brains.
+
+| The last ones | Why |
+|---|---|
+| Fallback | Slower machines. Working arms fell back for 889, 812 and 6,121 ticks without an outage, roaming gap or scene change in the 1.3 s before. That is 47%, 71% and 76% of their avoidable ticks. The quarter of the arms with the most late ticks has 98%, 100% and 96% of them, and the quarter without a late tick has 16, 0 and 38 ticks |
+| | It comes in bursts. Two seconds have 87% of it in seed 9101, one has 97% in seed 9102, and five have 89% in seed 9103. The other avoidable ticks were not traced |
+| Slow chunks | Probably slower machines. The five slowest brains are on two machines in seeds 9101 and 9102, and on four in seed 9103. Their p99 is 186-244 ms |
+| Power-on | Waiting for the grant, which takes about 85% of the time at p90 |
