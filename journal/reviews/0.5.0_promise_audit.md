@@ -1,7 +1,7 @@
 # Promise audit of 0.5.0
 
 The author wrote none of the product, and worked from the brief and the manual of b3d2116c. Product code was read only to
-explain the two findings. [The earlier audits](promise_audit.md) cover 0.1.0 to 0.4.0, and [tests/audit](../../tests/audit/README.md) says how to run this one.
+explain the findings. [The earlier audits](promise_audit.md) cover 0.1.0 to 0.4.0, and [tests/audit](../../tests/audit/README.md) says how to run this one.
 
 ## Promises and their checks
 
@@ -42,7 +42,7 @@ operator record themselves. "Not checked" means not by this audit; most of those
 | Zones | Nearest first; the autoscaler's requests; shares between sites | Not checked |
 | Second radio | An arm keeps working when its access point fails | The same two checks, which that outage does not suspend. F uses two real interfaces |
 | Second radio | The budget of a metered interface | Not checked |
-| Rollouts | An attempt keeps one version, unless its brain fails or cannot serve it | F `rollout.mixed_attempt`. A fault within 2 s, or a gap of 200 ms between two chunks, excuses a change |
+| Rollouts | An attempt keeps one version, unless its brain fails or cannot serve it | F `rollout.mixed_attempt`. A fault within 2 s, a `go_local` in the attempt, or a gap of 200 ms between two chunks, excuses a change |
 | Rollouts | Attempts name their versions | F `rollout.wrong_version` |
 | Rollouts | A rollout ends, and only a worse version is stopped | F `run.not_exercised`, `rollout.good_version_stopped`. That a bad one is stopped: not checked |
 | Takeover | It is an epoch that no brain has; no policy steers until the release, through silence and leader changes | F `P6.arm_two_owners`, `P2.arm_order`, `P6.takeover_policy_ran`, `takeover_foreign_command` |
@@ -86,17 +86,21 @@ Eight virtual machines with 20 cores in all, at MTU 1,500:
 |---|---|---|
 | [A step of the wall clock rolls a good version back](../bugs/0.5.0/bug_clock_step_lengthens_cycle_time.md) | Wrong answer | Fixed |
 | [`--resume` reports P7 for correct video](../bugs/0.5.0/bug_resume_deletes_picture_log.md) | False report of `fleetsim` | Fixed |
+| [An attempt changes its version without a fault](../open/bug_attempt_mixes_versions_without_fault.md) | Rare; the ledger reports it correctly | Open |
+| Of several rollouts of a scenario that wait at one time, the last displaces the others, and the run passes | `fleetsim` | Open: `waiting_rollouts_are_skipped` |
 
 Mistakes of the audit itself:
 
 - Its first version had no check on a rollout's stop. The first finding was seen in the record by eye, and the check came afterwards.
 - Its operator took the 404 of a brain of 0.4.0 as the answer to a release, and so left an arm taken over. The API says to repeat such a request on another brain.
   It now does, and such an answer after the upgrade is a finding.
+- `rollout.mixed_attempt` had no excuse for a brain that refuses its arm, which the manual allows. Seed 80556598 failed it, with 7 or 8 arms on a canary
+  that carries 6.6. The arm did not record refusals then, so that case is undecided. It does now. A refusal was the cause of the one mixed attempt in a virtual run of that load.
 - The client's record of the first `fleet` run on separate machines (seed 730411) was deleted before it had been copied. That run has no verdict.
 
 ## Runs before the last fixes
 
-All at 0.5.0 before the first finding's fix. Local runs shared 32 cores with a load average of 40 to 80.
+The last four rows have the first finding's fix. Local runs shared 32 cores with a load average of 40 to 80.
 
 | Run | Seed | Ticks | Saved picks | HTTP calls | Result |
 |---|---|---|---|---|---|
@@ -109,3 +113,7 @@ All at 0.5.0 before the first finding's fix. Local runs shared 32 cores with a l
 | `fleet`, separate machines | 730412 | 2,040,314 | 4,621 | 43,322 | One good version stopped. 171 takeovers, 1,280 purged ids submitted again, 9 ended rollouts. 5 of 3,973 attempts changed version, each in a fault |
 | `zones_and_power` | 48211 | 6,107,810 | 8,422 | 26,666 | The second finding, and no other |
 | The same after its fix | 48211 | 6,107,801 | 8,350 | 19,563 | No finding. 13% of the ticks were late |
+| `fleet` | 909250559 | 1,245,597 | 3,809 | 45,189 | No finding |
+| `fleet` | 80556598 | 1,234,925 | 3,891 | 48,811 | One mixed attempt, undecided |
+| `fleet` | 965163876 | 1,136,145 | 3,504 | 43,738 | No finding |
+| The same fleet for 420 s, without faults or upgrade | 1 | 2,117,508 | 6,873 | 33,422 | The third finding |

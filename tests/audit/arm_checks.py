@@ -157,6 +157,8 @@ def check_versions(arm: Arm, faults: list[Event]) -> Iterator[Finding]:
         has_fault = any(fault["kind"] not in HARMLESS_FAULT_KINDS and
                         fault["start_ns"] <= later["time_ns"] <= fault["end_ns"] + RECOVERY_LIMIT_NS
                         for fault in faults)
-        if not (has_fault or later["time_ns"] - earlier["time_ns"] > MAX_CHUNK_PERIOD_NS or
+        is_refused = later["go_local_count"] > first["go_local_count"]
+        if not (has_fault or is_refused or
+                later["time_ns"] - earlier["time_ns"] > MAX_CHUNK_PERIOD_NS or
                 later["time_ns"] - first["time_ns"] > MAX_PINNED_ATTEMPT_NS):
             yield Finding("rollout.mixed_attempt", f"site={arm.site} {earlier} {later}")

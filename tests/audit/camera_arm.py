@@ -105,9 +105,10 @@ class CameraArm:
         if not HAS_VIDEO:
             return {}
         status = self._runtime.get_status()
-        return {"encoding": status.image_encoding.name, "interface": "".join(
-            interface.name for interface in status.interfaces
-            if interface.state == sdk.InterfaceState.ACTIVE)}
+        return {"encoding": status.image_encoding.name,
+                "go_local_count": status.counters.go_local_count,
+                "interface": "".join(interface.name for interface in status.interfaces
+                                     if interface.state == sdk.InterfaceState.ACTIVE)}
 
     def _write_event(self, event_type: str, **fields: Any) -> None:
         event = {"type": event_type, "time_ns": read_time_ns(), **fields}
