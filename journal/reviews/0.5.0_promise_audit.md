@@ -87,7 +87,7 @@ Eight virtual machines with 20 cores in all, at MTU 1,500:
 | [A step of the wall clock rolls a good version back](../bugs/0.5.0/bug_clock_step_lengthens_cycle_time.md) | Wrong answer | Fixed |
 | [`--resume` reports P7 for correct video](../bugs/0.5.0/bug_resume_deletes_picture_log.md) | False report of `fleetsim` | Fixed |
 | [An attempt changes its version without a fault](../open/bug_attempt_mixes_versions_without_fault.md) | Rare; the ledger reports it correctly | Open |
-| Of several rollouts of a scenario that wait at one time, the last displaces the others, and the run passes | `fleetsim` | Open: `waiting_rollouts_are_skipped` |
+| Of several rollouts of a scenario that wait at one time, the last displaces the others, and the run passes | `fleetsim` | Fixed: each waits until its pool's previous one has started. The case is `waiting_rollouts_are_skipped` |
 
 Mistakes of the audit itself:
 
@@ -96,6 +96,7 @@ Mistakes of the audit itself:
   It now does, and such an answer after the upgrade is a finding.
 - `rollout.mixed_attempt` had no excuse for a brain that refuses its arm, which the manual allows. Seed 80556598 failed it, with 7 or 8 arms on a canary
   that carries 6.6. The arm did not record refusals then, so that case is undecided. It does now. A refusal was the cause of the one mixed attempt in a virtual run of that load.
+  A second reader accepted the excuse: the guide stated that exception before the check was written.
 - The client's record of the first `fleet` run on separate machines (seed 730411) was deleted before it had been copied. That run has no verdict.
 
 ## Runs before the last fixes

@@ -61,7 +61,22 @@ Duration RolloutClient::get_next_deadline() const {
                    ->next_request_time;
 }
 
+// A site refuses an id below its newest, so a rollout that overtook another would displace it.
+bool RolloutClient::has_unstarted_predecessor(std::uint32_t index) const {
+  for (std::uint32_t other = 0; other < index; ++other) {
+    if (scenario_.rollouts[other].pool == scenario_.rollouts[index].pool &&
+        rollouts_[other].account.state.empty()) {
+      return true;
+    }
+  }
+  return false;
+}
+
 void RolloutClient::send_request(Duration now, std::uint32_t index) {
+  if (has_unstarted_predecessor(index)) {
+    rollouts_[index].next_request_time = now + kRolloutPollInterval;
+    return;
+  }
   const RolloutSettings& rollout = scenario_.rollouts[index];
   const std::string& state = rollouts_[index].account.state;
   std::string path = "/pools/" + std::string(format_pool_name(rollout.pool)) + "/model";

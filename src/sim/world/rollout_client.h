@@ -23,6 +23,7 @@ class RolloutClient {
     Duration next_request_time = Duration::max();
   };
 
+  [[nodiscard]] bool has_unstarted_predecessor(std::uint32_t index) const;
   void send_request(Duration now, std::uint32_t index);
   void record_status(const ApiReply& reply, std::uint32_t index);
 
