@@ -144,6 +144,21 @@ TEST_F(TakeoverTest, RobotKeepsItsTakeoverThroughARestore) {
   EXPECT_FALSE(reply.has_active_grant());
 }
 
+TEST_F(TakeoverTest, RobotKeepsItsTakeoverIfAReplayedBootReachesTheRestoredLedgerFirst) {
+  const MemoryStateStore backup = site.store;
+  const std::uint64_t epoch = start_takeover("a");
+  site.restore_backup(backup);
+  checks_replay = false;
+  ASSERT_TRUE(site.call_ledger(robot.make_boot_request('b', get_robot(1).boot_count()))
+                  .boot_reply()
+                  .accepted());
+  proto::LedgerRequest request = robot.make_boot_request('c', get_robot(1).boot_count());
+  request.mutable_robot_call()->mutable_boot_request()->set_is_taken_over(true);
+  const proto::BootReply reply = site.call_ledger(request).boot_reply();
+  EXPECT_GT(reply.takeover_epoch(), epoch);
+  EXPECT_FALSE(reply.has_active_grant());
+}
+
 TEST_F(TakeoverTest, RobotThatIsTakenOverDoesNotBootBeforeVersion5) {
   TestSite old_site(*site.config, kLedgerVersion4);
   proto::LedgerRequest request = robot.make_boot_request('b', 0);

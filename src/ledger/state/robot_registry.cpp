@@ -158,8 +158,9 @@ bool RobotRegistry::boot_robot(const proto::BootOperation& operation, std::uint3
     return false;
   }
   proto::RobotRecord& robot = modify_robot(robot_id);
-  if (operation.request().is_taken_over() && !robot.has_takeover() &&
-      robot.boot_count() <= get_boot_count_base(generation)) {
+  // A boot alone does not show that this generation knows the robot: its request can be a replay.
+  const bool has_reported = robot.boot_count() > 0 && robot.report().generation() == generation;
+  if (operation.request().is_taken_over() && !robot.has_takeover() && !has_reported) {
     robot.mutable_takeover()->set_start_time_ms(time_ms);
   }
   robot.set_boot_count(static_cast<std::uint32_t>(boot_count));
