@@ -64,6 +64,20 @@ TEST_F(FeedCursorTest, RefusesAConsumerThatLacksAPurgedPickOfAnEarlierGeneration
   EXPECT_EQ(count_picks_after(cursor), 1);
 }
 
+TEST_F(FeedCursorTest, RereadInstructionNamesACursorThatSkipsNoPurgedPick) {
+  append_picks(1);
+  restore_and_resume(kGeneration);
+  append_picks(2);
+  proto::ReadPicksRequest request;
+  request.mutable_after()->set_generation(kGeneration - 1);
+  const Result<proto::PickPage> page = history.read_picks(request);
+  ASSERT_FALSE(page);
+  EXPECT_THAT(page.error().message, testing::HasSubstr("read again from after=0-0,"));
+  EXPECT_EQ(count_picks_after(history.make_cursor(0)), 3);
+  history.modify_record().set_last_purged_sequence(2);
+  EXPECT_EQ(count_picks_after(history.make_cursor(0)), -1);
+}
+
 TEST_F(FeedCursorTest, OnlyADifferentUnconfirmedPositionMovesTheStartOfAGeneration) {
   append_picks(3);
   history.modify_record().set_confirmed_pick_count(1);

@@ -103,10 +103,8 @@ Result<> FeedReader::check_unread_pick(const proto::FeedCursor& cursor, RobotId 
          report.defect() == proto::UnreportedRobot::REASON_INCOMPLETE_JOURNAL)) {
       return Error{fmt::format(
           "after may have passed the pick with sequence={} in the discarded generation {}, and "
-          "robot={} has no complete report; start that robot, or read again from after=0, and skip "
-          "the picks whose task_id and attempt you have processed; match a pick that an operator "
-          "has resolved by its task_id alone",
-          cursor.sequence(), generation, robot_id.value)};
+          "robot={} has no complete report; start that robot, or {}",
+          cursor.sequence(), generation, robot_id.value, SiteHistory::kRereadInstruction)};
     }
   }
   return {};

@@ -376,10 +376,8 @@ Result<std::uint64_t> SiteHistory::find_position(const proto::FeedCursor& cursor
   });
   if (common == positions.end()) {
     return Error{fmt::format(
-        "after={0}-{1} is from generation {0}, which is not in this ledger's history; "
-        "read again from after=0, and skip the picks whose task_id and attempt you have processed; "
-        "match a pick that an operator has resolved by its task_id alone",
-        cursor.generation(), cursor.sequence())};
+        "after={0}-{1} is from generation {0}, which is not in this ledger's history; {2}",
+        cursor.generation(), cursor.sequence(), kRereadInstruction)};
   }
   // A cursor of an earlier generation can name picks that the backup did not hold.
   for (const proto::FeedCursor& start : record_.generation_starts()) {

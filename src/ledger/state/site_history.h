@@ -30,6 +30,10 @@ inline std::uint64_t get_confirmed_sequence(const proto::FeedCursor& start) {
 class SiteHistory {
  public:
   static constexpr std::uint32_t kMaxPageSize = 10'000;
+  // Names after=0-0, which gets an error once a pick is purged. after=0 would skip that pick.
+  static constexpr std::string_view kRereadInstruction =
+      "read again from after=0-0, and skip the picks whose task_id and attempt you have processed; "
+      "match a pick that an operator has resolved by its task_id alone";
 
   explicit SiteHistory(StateStore& store);
 

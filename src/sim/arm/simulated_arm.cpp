@@ -152,9 +152,8 @@ bool SimulatedArm::run_tick(Duration scheduled_time, Duration now) {
     grip_record_deadline_ = std::max(grip_record_deadline_, now + kMaxGripRecordDelay);
   }
   cell_.set_command(output.command);
-  handle_cell_event(event_time, event);
-  const bool has_pick_ended = event != WorkCell::Event::kNone && event != WorkCell::Event::kGrasp;
-  record_activity(now, has_pick_ended ? nullptr : output.task);
+  const bool has_attempt_ended = handle_cell_event(event_time, event);
+  record_activity(now, has_attempt_ended ? nullptr : output.task);
   if (std::exchange(is_first_tick_, false)) {
     resume_pick(output);
   } else if (event == WorkCell::Event::kNone && output.task != nullptr) {
@@ -398,7 +397,9 @@ void SimulatedArm::advance_pick(Duration now, const TickOutput& output) {
   }
 }
 
-void SimulatedArm::handle_cell_event(Duration now, WorkCell::Event event) {
+// Returns whether the attempt has ended. The runtime refuses the outcome of an earlier attempt's
+// item, and the current attempt then continues.
+bool SimulatedArm::handle_cell_event(Duration now, WorkCell::Event event) {
   switch (event) {
     case WorkCell::Event::kGrasp:
       record_pick_step(now, PickStep::kGrasp);
@@ -407,21 +408,19 @@ void SimulatedArm::handle_cell_event(Duration now, WorkCell::Event event) {
     case WorkCell::Event::kFailedGrasp:
       record_pick_step(now, PickStep::kFailedGrasp);
       grip_record_deadline_ = last_tick_time_ + kMaxOutcomeDelay;
-      core_->report_outcome(PickOutcome::kFailed);
-      break;
+      return core_->report_outcome(PickOutcome::kFailed);
     case WorkCell::Event::kPlace:
       ++placed_item_count_;
       record_pick_step(now, PickStep::kPlace);
-      core_->report_outcome(PickOutcome::kPicked);
-      break;
+      return core_->report_outcome(PickOutcome::kPicked);
     case WorkCell::Event::kDrop:
       record_pick_step(now, PickStep::kDrop);
       grip_record_deadline_ = last_tick_time_ + kMaxOutcomeDelay;
-      core_->report_outcome(PickOutcome::kUnknown);
-      break;
+      return core_->report_outcome(PickOutcome::kUnknown);
     case WorkCell::Event::kNone:
       break;
   }
+  return false;
 }
 
 void SimulatedArm::record_pick_step(Duration now, PickStep step) {

@@ -131,7 +131,7 @@ class SimulatedArm final : private RobotEnvironment {
   void resume_pick(const TickOutput& output);
   [[nodiscard]] std::optional<InputEffect> get_input_effect() const;
   void advance_pick(Duration now, const TickOutput& output);
-  void handle_cell_event(Duration now, WorkCell::Event event);
+  bool handle_cell_event(Duration now, WorkCell::Event event);
   void record_pick_step(Duration now, PickStep step);
   // `task` is nullptr for idle.
   void record_activity(Duration now, const RobotTask* task);

@@ -25,10 +25,17 @@ std::uint64_t parse_position(std::string_view cursor) {
          parse_integer<std::uint64_t>(take_token(cursor, '.')).value_or(0);
 }
 
-// Whether the ledger cannot tell which picks a cursor of a discarded generation has passed.
-bool requires_rereading(const ApiReply& reply) {
-  return reply.status == 400 &&
-         reply.body.value("detail", "").find("read again from after=0") != std::string::npos;
+// Returns the cursor that the ledger names if it cannot tell which picks a cursor of a discarded
+// generation has passed, and otherwise an empty string.
+std::string find_reread_cursor(const ApiReply& reply) {
+  constexpr std::string_view kPrefix = "read again from after=";
+  const std::string detail = reply.status == 400 ? reply.body.value("detail", "") : "";
+  const std::size_t index = detail.find(kPrefix);
+  if (index == std::string::npos) {
+    return {};
+  }
+  std::string_view text = std::string_view(detail).substr(index + kPrefix.size());
+  return std::string(take_token(text, ','));
 }
 
 }  // namespace
@@ -116,8 +123,8 @@ void LedgerReader::poll_feed(Duration now) {
   caller_.call_api(now, path, {}, [this](const ApiReply& reply) {
     if (reply.status == 200) {
       record_feed_page(reply, polled_feed_, /*is_final=*/false);
-    } else if (requires_rereading(reply)) {
-      polled_feed_ = {kFeedStart};
+    } else if (const std::string cursor = find_reread_cursor(reply); !cursor.empty()) {
+      polled_feed_ = {cursor};
       is_rereading_feed_ = true;
     }
     next_poll_time_ = reply.request_time + kPollInterval;
@@ -132,8 +139,9 @@ void LedgerReader::poll_events(Duration now) {
   caller_.call_api(now, path, {}, [this](const ApiReply& reply) {
     if (reply.status == 200 && stage_ == Stage::kPolling) {
       record_event_page(reply);
-    } else if (requires_rereading(reply) && stage_ == Stage::kPolling) {
-      event_cursor_ = kFeedStart;
+    } else if (const std::string cursor = find_reread_cursor(reply);
+               !cursor.empty() && stage_ == Stage::kPolling) {
+      event_cursor_ = cursor;
     }
     next_event_poll_time_ = reply.request_time + kPollInterval;
   });
@@ -186,9 +194,9 @@ void LedgerReader::handle_final_page(const ApiReply& reply) {
   } else if (stage_ == Stage::kListingEvents && reply.status == 400 &&
              reply.body.value("detail", "").find("purged") != std::string::npos) {
     stage_ = Stage::kFinished;  // A purge has overtaken the consumer.
-  } else if (stage_ == Stage::kListingEvents && requires_rereading(reply) &&
-             event_cursor_ != kFeedStart) {
-    event_cursor_ = kFeedStart;
+  } else if (const std::string cursor = find_reread_cursor(reply);
+             stage_ == Stage::kListingEvents && !cursor.empty() && cursor != event_cursor_) {
+    event_cursor_ = cursor;
   } else if (now - last_progress_time_ > kFinalReadTimeout) {
     history_.record_event(RunErrorEvent{
         now, fmt::format("the final read of site={} failed for {} s; last HTTP status={}",
