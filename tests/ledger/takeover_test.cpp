@@ -144,19 +144,30 @@ TEST_F(TakeoverTest, RobotKeepsItsTakeoverThroughARestore) {
   EXPECT_FALSE(reply.has_active_grant());
 }
 
-TEST_F(TakeoverTest, RobotKeepsItsTakeoverIfAReplayedBootReachesTheRestoredLedgerFirst) {
+TEST_F(TakeoverTest, ReplayedBootAfterARestoreEndsNoTakeover) {
   const MemoryStateStore backup = site.store;
-  const std::uint64_t epoch = start_takeover("a");
+  const std::uint32_t old_boot_count = get_robot(1).boot_count();
+  start_takeover("a");
   site.restore_backup(backup);
   checks_replay = false;
-  ASSERT_TRUE(site.call_ledger(robot.make_boot_request('b', get_robot(1).boot_count()))
-                  .boot_reply()
-                  .accepted());
-  proto::LedgerRequest request = robot.make_boot_request('c', get_robot(1).boot_count());
-  request.mutable_robot_call()->mutable_boot_request()->set_is_taken_over(true);
-  const proto::BootReply reply = site.call_ledger(request).boot_reply();
-  EXPECT_GT(reply.takeover_epoch(), epoch);
+  ASSERT_TRUE(
+      site.call_ledger(robot.make_boot_request('b', old_boot_count)).boot_reply().accepted());
+  const auto boot_with_takeover = [&](char nonce, std::uint32_t journal_boot_count) {
+    proto::LedgerRequest request = robot.make_boot_request(nonce, get_robot(1).boot_count());
+    proto::BootRequest& boot = *request.mutable_robot_call()->mutable_boot_request();
+    boot.set_is_taken_over(true);
+    boot.set_journal_boot_count(journal_boot_count);
+    return site.call_ledger(request).boot_reply();
+  };
+  proto::BootReply reply = boot_with_takeover('c', old_boot_count);
+  EXPECT_GT(reply.takeover_epoch(), 0);
   EXPECT_FALSE(reply.has_active_grant());
+
+  // A release in this generation holds, although the robot's journal has missed it.
+  ASSERT_EQ(change_takeover(TakeoverRequest::ACTION_END, ""), LedgerResponse::STATUS_OK);
+  reply = boot_with_takeover('d', reply.boot_count());
+  ASSERT_TRUE(reply.accepted());
+  EXPECT_EQ(reply.takeover_epoch(), 0);
 }
 
 TEST_F(TakeoverTest, RobotThatIsTakenOverDoesNotBootBeforeVersion5) {

@@ -1,9 +1,12 @@
-# A replayed boot request ended a takeover after a restore
+# After a restore, a replayed boot request ends a takeover
 
-- **Symptom:** fuzzer seed 20068178 (P6). The policy steered an arm that an operator had taken over, 2 s after the second of two restores from one backup.
-- **Cause:** a restored ledger believed a robot's statement of its takeover only in the robot's first boot of the generation. A replayed request from before
-  the takeover expected the backup's boot count too, and became that first boot.
-- **Fix:** the statement counts until the robot has reported in the generation. Only a robot that has accepted a boot of that generation can report.
-- **Cost:** an arm that restarts between its boot and its report, without having learned of a release, is taken over again. It stands still until the next release.
-- **Not built:** the statement could name the takeover's generation. An old copy of a journal would then restart a takeover that ended long ago.
-- **Test:** `TakeoverTest.RobotKeepsItsTakeoverIfAReplayedBootReachesTheRestoredLedgerFirst`.
+- **Symptom:** seed 20068178, P6. An arm was taken over between two restores of one backup. After the second, it ran its policy without a release.
+- **Cause:** a restored ledger took the robot's word for a takeover only in its first boot of the generation. That boot had no takeover, and the arm did not
+  adopt it. The arm's own boot was the second. The history has no boot requests, so the first one's source is inferred: the request from after the first
+  restore expects the backup's boot count too, and the run replays a fifth of the packets.
+- **Fix:** the robot's word counts until it has adopted a boot of this generation, which `journal_boot_count` shows. Only ledger version 5 has takeovers.
+- **Tests:** `TakeoverTest.ReplayedBootAfterARestoreEndsNoTakeover`, and the scenario `replayed_boot_ends_takeover_20068178`.
+- **Cost:** an arm that was taken over before a recovery, and whose journal has stored nothing since, is taken over again at each restart, not only at the first.
+  It stands still until `robot end-takeover`.
+- **Built, not kept:** the robot's word counts until its report in this generation; the commit before this fix has it. It passes the seed too. But it takes an arm over again
+  that restarts between a release and its report, even with a working journal.

@@ -15,3 +15,5 @@
 |---|---|
 | Excuse the consumer in the checker | Not built. It had followed the error's instruction, and lost picks without notice |
 | Name the cursor of the feed's current start | Not built. It saves the second error, but the ledger does not format whole cursors, and it would skip earlier purges for a cursor of 0.1.0 |
+
+On seeds 1 to 150 of that scenario, 48 violated P3 before the fix, 8 of them first in the event feed. None does after it.

@@ -158,9 +158,11 @@ bool RobotRegistry::boot_robot(const proto::BootOperation& operation, std::uint3
     return false;
   }
   proto::RobotRecord& robot = modify_robot(robot_id);
-  // A boot alone does not show that this generation knows the robot: its request can be a replay.
-  const bool has_reported = robot.boot_count() > 0 && robot.report().generation() == generation;
-  if (operation.request().is_taken_over() && !robot.has_takeover() && !has_reported) {
+  // The record's boot can be that of a replayed request, which the robot has never adopted.
+  const std::uint32_t adopted_boot_count =
+      std::min(robot.boot_count(), operation.request().journal_boot_count());
+  if (operation.request().is_taken_over() && !robot.has_takeover() &&
+      adopted_boot_count <= get_boot_count_base(generation)) {
     robot.mutable_takeover()->set_start_time_ms(time_ms);
   }
   robot.set_boot_count(static_cast<std::uint32_t>(boot_count));
