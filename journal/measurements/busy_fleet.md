@@ -296,3 +296,21 @@ In the other seeds, the median machine lost 0.27-0.34 cores. No socket dropped a
 | | It comes in bursts. Two seconds have 87% of it in seed 9101, one has 97% in seed 9102, and five have 89% in seed 9103. The other avoidable ticks were not traced |
 | Slow chunks | Probably slower machines. The five slowest brains are on two machines in seeds 9101 and 9102, and on four in seed 9103. Their p99 is 186-244 ms |
 | Power-on | Waiting for the grant, which takes about 85% of the time at p90 |
+
+### A fifth of the fleet on one quiet host
+
+Did the last fixes cause that fallback? Two commits alternated with real processes on an idle 32-core EPYC guest, on seeds 9101 to 9103. The file had `count = 30`, and
+`benchmarks/run_scenarios.py` ran it with `--scale 0.2`. No promise was violated, and every pick was saved once. At most 0.002% of the ticks were late.
+
+| Figure | 35873965 | 4e961f57 |
+|---|---|---|
+| Avoidable fallback, ppm | 12; 9; 26 | 13; 26; 22 |
+| Of working arms | 16; 5; 23 | 16; 30; 19 |
+| Their plan age at p99, ms | 251; 247; 254 | 252; 248; 250 |
+| Their frame at p10, kB | 20 | 20 |
+| Failover at p99, ms | 345; 582; 356 | 347; 364; 385 |
+| Cold start, ms | Below 800; 1,038; 819 | 1,057; 952; 1,095 |
+| The brains' CPU time for a chunk, us | 494; 467; 490 | 473; 477; 474 |
+
+The ranges overlap, and on a quiet host the final code has 16-30 ppm, not 52-358. So the stalls are the likely cause. Three runs cannot exclude a small regression.
+They also say nothing of the 65 commits to `src/` between b8ca1118 and 35873965, or of how either commit behaves under stalls.
