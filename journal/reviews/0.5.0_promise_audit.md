@@ -118,3 +118,12 @@ The last four rows have the first finding's fix. Local runs shared 32 cores with
 | `fleet` | 80556598 | 1,234,925 | 3,891 | 48,811 | One mixed attempt, undecided |
 | `fleet` | 965163876 | 1,136,145 | 3,504 | 43,738 | No finding |
 | The same fleet for 420 s, without faults or upgrade | 1 | 2,117,508 | 6,873 | 33,422 | The third finding |
+
+## Runs after the last fix
+
+At 0962aefb, with new seeds. [The README](../../tests/audit/README.md#results) has their sizes. The separate machines had the faults above.
+
+| Run | What it exercised |
+|---|---|
+| `fleet`, separate machines | 69,419 video chunks, 13,047 chunks of joined brains, 194 takeovers, 1,230 purged ids submitted again, 7 ended rollouts. 6 of 4,355 attempts changed version, each with an excuse |
+| `zones_and_power` | The longest recovery under P4 took 869 ms, and 4.6 s with the time without a quorum or capacity, which was 2.1%. 2 tasks ended `in_doubt`, after 20 robot restarts. 0.01% of the ticks were late |
