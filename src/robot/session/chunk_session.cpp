@@ -419,7 +419,7 @@ void ChunkSession::handle_probe_reply(RobotTime now, proto::ProbeReply message) 
     }
   }
   if (change != GrantManager::Change::kOwnerReplied) {
-    handle_lease_change(now, change, /*is_probed=*/true);
+    handle_lease_change(now, change);
     return;
   }
   deliveries_.handle_owner_probe_reply(now, message, was_owner_silent, newest_received_sequence_);
@@ -435,7 +435,7 @@ void ChunkSession::handle_probe_reply(RobotTime now, proto::ProbeReply message) 
   }
 }
 
-void ChunkSession::handle_lease_change(RobotTime now, GrantManager::Change change, bool is_probed) {
+void ChunkSession::handle_lease_change(RobotTime now, GrantManager::Change change) {
   using Change = GrantManager::Change;
   if (change != Change::kNewOwner && change != Change::kNewOwnerAfterFailover) {
     return;
@@ -449,7 +449,7 @@ void ChunkSession::handle_lease_change(RobotTime now, GrantManager::Change chang
   cycle_.cancel_timeouts(cycle_.get_newest_sequence());
   cycle_.suspend_until(now);
   cycle_.schedule_extra_request();
-  if (!is_probed) {
+  if (!can_send_request()) {
     update_detector().suspect_owner(now);
   }
 }

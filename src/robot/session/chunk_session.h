@@ -23,9 +23,7 @@ class ChunkSession {
   void handle_go_local(RobotTime now, const proto::GoLocal& message);
   void handle_invitation(RobotTime now, const proto::Invitation& message);
   void handle_probe_reply(RobotTime now, proto::ProbeReply message);
-  // Unless a new owner `is_probed`, it gets probes at once: the ledger can name a brain that has
-  // failed, and a missing chunk would show that a turnaround later.
-  void handle_lease_change(RobotTime now, GrantManager::Change change, bool is_probed = false);
+  void handle_lease_change(RobotTime now, GrantManager::Change change);
   // The robot has left a network interface that failed, so no request on it is awaited.
   void handle_interface_failover(RobotTime now);
   // Reports overdue requests to the FailoverDetector, and sends the request that is due.

@@ -56,12 +56,10 @@ RobotTime DeliveryMonitor::get_move_deadline() const {
   if (has_wait_timed_out_ || wait_start_time_ == RobotTime::max()) {
     return RobotTime::max();
   }
-  // A trial, or a policy that no brain has measured, can hold a request until it expires. That does
-  // not explain a request that the owner lacks.
+  // A trial, or a policy that no brain has measured, can hold a request until it expires.
   const FailoverDetector& detector = context_.leases.get_detector();
   if (detector.get_trial_count() != 0 ||
-      (detector.get_hold_time() == 0ns && !timing_.has_hold_time() &&
-       !get_link().get_path().has_missing_request())) {
+      (detector.get_hold_time() == 0ns && !timing_.has_hold_time())) {
     return wait_start_time_ + context_.options.horizon + kMaxFailoverTime;
   }
   // At a low rate one lost or replaced request fills the timeout, so the next one gets its time
@@ -154,6 +152,7 @@ void DeliveryMonitor::handle_owner_probe_reply(RobotTime now, const proto::Probe
     return;
   }
   lost_sequence_ = sent_sequence;
+  context_.leases.get_detector().record_lost_request();
   get_record().record_failure(
       now, is_chunk_lost ? proto::PATH_FAULT_LOST_CHUNKS : proto::PATH_FAULT_LOST_REQUESTS);
   offer_time_ = now;

@@ -69,7 +69,8 @@ void FailoverDetector::handle_reply(RobotTime now, bool has_failed,
                                     const proto::RequestSchedule& schedule) {
   const bool was_move_deferred = service_.is_move_deferred;
   service_ = {.reply_time = now,
-              .refusal_count = has_failed ? service_.refusal_count + 1 : 0,
+              .refusal_count =
+                  has_failed ? service_.refusal_count + (service_.has_lost_request ? 2 : 1) : 0,
               .load = schedule.load(),
               .hold_time = 1ms * schedule.planned_hold_time_ms()};
   trial_count_ = schedule.trial_count();

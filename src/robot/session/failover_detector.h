@@ -62,6 +62,8 @@ class FailoverDetector {
 
   // Probes until the owner replies.
   void suspect_owner(RobotTime now);
+  // The owner's probe reply has shown that a request will get no chunk.
+  void record_lost_request() { service_.has_lost_request = true; }
   // The owner has replied to a request. `has_failed` means that it could not serve it, for a reason
   // that another brain may not have.
   void handle_reply(RobotTime now, bool has_failed, const proto::RequestSchedule& schedule);
@@ -118,9 +120,10 @@ class FailoverDetector {
   // What the owner's replies to requests have shown.
   struct Service {
     std::optional<RobotTime> reply_time;  // Of the newest reply, to a probe too.
-    int refusal_count = 0;                // Consecutive, by the owner's fault.
-    bool is_move_requested = false;       // Valid until the owner's next reply to a request.
-    bool is_move_deferred = false;        // That reply starts the move.
+    bool has_lost_request = false;
+    int refusal_count = 0;  // Consecutive, by the owner's fault, and the gaps between them.
+    bool is_move_requested = false;  // Valid until the owner's next reply to a request.
+    bool is_move_deferred = false;   // That reply starts the move.
     float load = 0;
     Duration hold_time{};  // The planned one, which a single stall does not raise.
   };

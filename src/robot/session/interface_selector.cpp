@@ -247,13 +247,11 @@ bool InterfaceSelector::should_return(RobotTime now, std::size_t index) const {
   const Interface& interface = interfaces_[index];
   const RobotTime fallback_time = std::max(chunks_.get_coverage_end(), selection_time_);
   const RobotTime prompt_time = interface.prober.get_prompt_time();
-  const bool is_backup_overdue =
-      suspicion_time_ &&
-      std::min(prompt_time, interface.prober.get_owner_answered_time()) >= *suspicion_time_;
   // A reply disproves a silence, but not that the interface loses requests.
+  const Duration min_fallback_time = interface.was_silent ? kMaxRecoveryStep : 2 * kMaxRecoveryStep;
   const bool has_failed =
-      (now >= fallback_time + 2 * kMaxRecoveryStep && prompt_time >= fallback_time) ||
-      (interface.was_silent && (is_backup_overdue || !is_fast_enough(get_active_index())));
+      (now >= fallback_time + min_fallback_time && prompt_time >= fallback_time) ||
+      (interface.was_silent && !is_fast_enough(get_active_index()));
   return (now >= interface.hold_down_end_time && interface.prober.is_stable()) ||
          (has_failed && prompt_time >= now - kMaxFailoverTime);
 }

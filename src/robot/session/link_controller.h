@@ -131,8 +131,6 @@ class LinkController {
   double update_recovery(Duration elapsed, Duration target);
   void change_level(double change);
   [[nodiscard]] double get_level() const;
-  // The interval between rounds of probes that the link's load allows, regardless of P4.
-  [[nodiscard]] Duration get_airtime_round_interval() const;
   // The lowest level of a metered link.
   [[nodiscard]] double get_metered_level() const;
   // The robot has yielded to a queue, or has not yet reached its nominal large requests.

@@ -12,8 +12,6 @@ constexpr int kMaxGapOutageCount = 3;
 constexpr Duration kGapProbeInterval = 100ms;
 // Rounds at this interval take about as many bytes as the requests of a camera arm.
 constexpr Duration kMinMeteredProbeInterval = 20ms;
-// Link control allows at least this many rounds in a round trip above kMaxRecoveryStep.
-constexpr int kLongRouteRoundCount = FailoverDetector::kMinFailureCount + 1;
 
 }  // namespace
 
@@ -60,20 +58,8 @@ Duration LinkController::get_min_probe_interval() const {
   return std::max(std::min(interval, kMaxProbeInterval), excess_round_trip);
 }
 
-// A failover needs several rounds. If a round trip exceeds kMaxRecoveryStep, P4 leaves time for
-// them only if they overlap. A lower bound would include the queue of a power-on, which can count
-// as the base delay.
-Duration LinkController::get_min_round_interval() const {
-  const Duration base_delay = get_base_delay();
-  const bool needs_overlap = base_delay > kMaxRecoveryStep && base_delay < horizon_ / 2 &&
-                             silent_time_ < kOutageTime && !has_queue() &&
-                             !get_path().is_brain_at_packet_limit();
-  return std::min(get_airtime_round_interval(),
-                  needs_overlap ? base_delay / kLongRouteRoundCount : Duration::max());
-}
-
 // A round of probes takes less airtime than a frame, so in an outage it may replace each one.
-Duration LinkController::get_airtime_round_interval() const {
+Duration LinkController::get_min_round_interval() const {
   if (is_video_outage() && !is_held_ && level_ < demand_.get_full_rate_level()) {
     return std::max(std::min(demand_.get_period(level_, activity_), kMaxProbeInterval),
                     2 * std::min(delays_.get_newest(), delays_.get_mean()));

@@ -4,6 +4,13 @@
 #include <utility>
 
 namespace fleetbrain {
+namespace {
+
+// The newest chunk's, the awaited reply's, a calibration's, a trial's, and one for a lost request.
+// With fewer in a horizon, the wait and the trial would stop healthy arms.
+constexpr int kRequiredTurnaroundCount = 5;
+
+}  // namespace
 
 // A stalled owner names the robots of its batches itself, and one whose chunk was lost has not
 // failed.
@@ -15,7 +22,8 @@ void ResultTracker::record_probe_reply(const proto::ProbeReply& reply,
 
 void ResultTracker::await_result(PlanSequence replied_sequence) {
   const std::span<const PendingRequest> requests = cycle_.list_requests_after(replied_sequence);
-  if (std::exchange(is_owner_computing_, false) && !requests.empty()) {
+  if (std::exchange(is_owner_computing_, false) && !requests.empty() &&
+      timing_.has_time_for_turnarounds(kRequiredTurnaroundCount)) {
     wait_ = {replied_sequence, timing_.get_max_reply_time(0ns)};
     // The coverage must still allow for one lost request to the next owner.
     cycle_.defer_requests(std::min(requests.back().header.observation_time + wait_->reply_timeout,

@@ -35,6 +35,10 @@ class SessionTiming {
   [[nodiscard]] Duration get_turnaround() const {
     return hold_time_ + get_round_trips().get_likely_round_trip();
   }
+  // The horizon is known to fit `count` turnarounds.
+  [[nodiscard]] bool has_time_for_turnarounds(int count) const {
+    return has_hold_time_ && count * get_turnaround() <= horizon_;
+  }
   // The part of a start delay that is reserved for the link.
   [[nodiscard]] Duration get_margin() const;
   // After this time, a failover cannot prevent fallback.

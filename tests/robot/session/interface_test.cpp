@@ -133,18 +133,6 @@ TEST_F(InterfaceTest, FailedBackupEndsAHoldDownAtOnce) {
   EXPECT_EQ(cluster.count_fallback_ticks(start_time), 0);
 }
 
-TEST_F(InterfaceTest, BackupThatLosesARequestEndsAHoldDown) {
-  wifi.is_up = false;
-  ASSERT_TRUE(run_until_active(kCellular));
-  cluster.run_for(200ms);
-  wifi.is_up = true;
-  cluster.run_for(100ms);
-  ASSERT_EQ(get_interface(kCellular).state, InterfaceState::kActive);
-  cellular.loses_requests = true;
-  cluster.run_for(2s);
-  EXPECT_EQ(cluster.count_fallback_ticks(start_time), 0);
-}
-
 TEST_F(InterfaceTest, BackupThatDeliversNoChunkEndsAHoldDown) {
   cellular.delay = 400ms;
   for (int index = 0; index < 6; ++index) {

@@ -19,33 +19,6 @@ TEST(LongRouteTest, TheFirstRequestNeedsNoRoundTripOfItsOwnAfterTheBoot) {
   EXPECT_LT(cluster.find_messages(kRequestCase).at(0).time, grant_time + 200ms);
 }
 
-TEST(LongRouteTest, AFailedFirstOwnerIsLeftBeforeItsChunkIsOverdue) {
-  ScriptedCluster cluster(make_long_route_options());
-  cluster.link_delay = 150ms;
-  cluster.brains[0].is_silent = true;
-  cluster.is_ledger_available = false;
-  cluster.run_for(1s);
-  cluster.is_ledger_available = true;
-  ASSERT_TRUE(cluster.run_until([&] { return !cluster.find_messages(kRequestCase).empty(); }));
-  cluster.run_for(650ms);
-  EXPECT_EQ(cluster.get_status().owner_id, BrainId{1});
-}
-
-TEST(LongRouteTest, ASlowStartDoesNotPutARoundTripBetweenRoundsOfProbes) {
-  RobotOptions options = make_long_route_options();
-  options.horizon = 2s;
-  options.observation_bytes = 30'000;
-  options.min_observation_bytes = 5000;
-  ScriptedCluster cluster(options);
-  cluster.observation_bytes = 5000;
-  cluster.link_delay = 150ms;
-  cluster.run_for(2s);
-  cluster.brains[0].is_silent = true;
-  const RobotTime fault_time = cluster.get_time();
-  ASSERT_TRUE(cluster.run_until([&] { return cluster.get_status().owner_id == BrainId{1}; }));
-  EXPECT_LT(cluster.get_time() - cluster.find_messages(kProbeCase, fault_time).at(0).time, 480ms);
-}
-
 TEST(LongRouteTest, AtMostEightRoundsOfProbesAreInFlight) {
   FailoverDetector detector(/*random_seed=*/1);
   detector.set_timing({.min_round_trip = 160ms, .round_trip = 170ms});

@@ -40,29 +40,6 @@ TEST(RecoveryDeadlineTest, AnOwnerThatLosesRequestsIsLeftForAFullStandbyBeforeTh
   EXPECT_EQ(cluster.count_fallback_ticks(fault_time), 0);
 }
 
-TEST(RecoveryDeadlineTest, AFirstOwnerThatLosesRequestsIsNotGivenTheTimeOfAnUnmeasuredPolicy) {
-  ScriptedCluster cluster(make_long_horizon_options());
-  cluster.link_delay = 150ms;
-  cluster.brains[0].hold_time = 0ms;
-  cluster.brains[0].loses_request = [](const proto::ChunkRequest& /*request*/) { return true; };
-  ASSERT_TRUE(cluster.run_until([&] { return !cluster.find_messages(kRequestCase).empty(); }));
-  cluster.run_for(1400ms);
-  EXPECT_EQ(cluster.get_status().owner_id, BrainId{1});
-}
-
-// Each late chunk restarts the wait for a reply, and the robot has no coverage, so no deadline
-// applies.
-TEST(RecoveryDeadlineTest, AnOwnerWithLateChunksIsLeftForAFullStandby) {
-  ScriptedCluster cluster;
-  cluster.brains[1].has_capacity = false;
-  cluster.brains[0].modify_reply = [](const proto::ChunkRequest& /*request*/,
-                                      proto::DownlinkMessage& reply) {
-    reply.mutable_chunk()->set_start_delay_ns(Duration{1ms}.count());
-  };
-  cluster.run_for(kRecoveryTimeLimit);
-  EXPECT_EQ(cluster.get_status().owner_id, BrainId{1});
-}
-
 TEST(RecoveryDeadlineTest, AStalledOwnerIsNoPathFaultAndIsNotLeftForAStalledStandby) {
   for (const bool is_standby_stalled : {false, true}) {
     RobotOptions options = make_test_options();

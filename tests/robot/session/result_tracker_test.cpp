@@ -12,8 +12,10 @@ RobotOptions make_long_horizon_options() {
 // The owner's requests overlap, so the next one is unanswered when its offer of a move arrives.
 class ResultTrackerTest : public testing::Test {
  protected:
+  virtual Duration get_hold_time() const { return 130ms; }
+
   void SetUp() override {
-    for (; owner.hold_time < 130ms; owner.hold_time += 10ms) {
+    for (; owner.hold_time < get_hold_time(); owner.hold_time += 10ms) {
       cluster.run_for(300ms);
     }
     cluster.run_for(1s);
@@ -61,6 +63,15 @@ TEST_F(ResultTrackerTest, OverdueResultAsksForATrial) {
   EXPECT_TRUE(run_move().second.message.chunk_request().has_overdue_result());
   EXPECT_FALSE(
       cluster.find_messages(kRequestCase).back().message.chunk_request().has_overdue_result());
+}
+
+class SlowResultTrackerTest : public ResultTrackerTest {
+  Duration get_hold_time() const override { return 300ms; }
+};
+
+TEST_F(SlowResultTrackerTest, AsksForNoTrialIfTheHorizonCannotFitOne) {
+  owner.replies_to_requests = false;
+  EXPECT_FALSE(run_move().second.message.chunk_request().has_overdue_result());
 }
 
 }  // namespace
