@@ -41,6 +41,7 @@ These causes of P4 remain in reruns of slow schedules:
 Seeds 10000001-10100000 at the commit before [these rules](../decisions/link/recovery_causes.md): **91 violate P4, or 9.1 in 10,000. The target of 1 is missed.**
 53 have a round trip of 150 ms or more, 23 include a boot, and 52 end within 2.3 s.
 
+The robot's rules behind "shorter" were undone afterwards, so those causes are open too.
 A script read every message of the violating robot, and gave each seed the first row below that applies. A row is thus a circumstance, and only the seeds that it names were read.
 
 | Circumstance | Seeds | Causes that were read | State |

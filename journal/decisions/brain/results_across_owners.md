@@ -21,6 +21,7 @@ The counts are of first causes, read from those traces; many seeds have two.
 | B. A robot that leaves a live owner awaits the reply to its newest request, while its coverage still allows for a lost request. It carries that reply's state, or asks for a trial if the reply is overdue. Any timely probe reply sets the carried state | `ResultTracker` | Yes |
 | C. If an earlier request got no chunk, a new owner's first batch is a trial, provided that the robot is alone in it anyway and no long calibration is needed | `BatchDispatcher::require_free_trial` | No |
 
+B applies only if the horizon fits five turnarounds; [otherwise it stopped healthy arms](../../bugs/0.5.0/bug_move_stops_slow_policy_arm.md).
 C costs no capacity, and so does nothing on a brain whose batches are full. B is the rule for that case. The fuzzer's fleets are small, so its rate overstates C's effect on a busy fleet.
 A failover from a silent owner gets no trial under load, because every robot of that brain would need one.
 

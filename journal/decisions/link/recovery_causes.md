@@ -1,5 +1,6 @@
 # Slow recoveries, ranked by cause
 
+**The robot's four rules and the two deletions below (b8b0d2f6) are undone.** They gained nothing on [new seeds](../../measurements/fuzzer_0.5.0.md), and [stopped the arms of slow policies](../../bugs/0.5.0/bug_move_stops_slow_policy_arm.md).
 All figures are from virtual time.
 
 ## Problem
